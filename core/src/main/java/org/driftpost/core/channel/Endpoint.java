@@ -283,7 +283,8 @@ public final class Endpoint {
             directory,
             messages);
     GrantForwarder grantForwarder = new GrantForwarder(store, changes, devices, directory, network);
-    GrantReceiver grantReceiver = new GrantReceiver(store, identity, devices, directory, carrier);
+    GrantReceiver grantReceiver =
+        new GrantReceiver(store, changes, identity, devices, directory, carrier);
     // A group's facts and its key precede its messages.
     traffics.add(contacts.getTraffic());
     traffics.add(lists);

@@ -63,6 +63,12 @@ public final class NetworkTransfer implements Extension.Factory {
   /** Two, so that one false or outdated offer does not discard the progress on the real file. */
   private static final int MAX_DOWNLOAD_COUNT = 2;
 
+  /** The interval at which a file is retried for which the store had no space. */
+  private static final int RETRY_SECONDS = 30;
+
+  /** What a phone without a fix names. Its home would identify it to every holder of a code. */
+  private static final Position NO_SITE = new Position(Integer.MIN_VALUE, Integer.MIN_VALUE);
+
   private record FileOffer(int serialNumber, int newestGeneration, int fileLength) {
     static FileOffer read(ByteBuffer record) {
       return new FileOffer(record.getInt(), record.getInt(), record.getInt());
@@ -91,9 +97,14 @@ public final class NetworkTransfer implements Extension.Factory {
   /** The revocation sums of the files that this node has, or has found to add nothing. */
   private final Set<Integer> knownRevocationSums = new HashSet<>();
 
+  /** A verified file that the store has refused. A peer offers it only once for each link. */
+  private @Nullable NetworkFile deferredFile;
+
+  private long deferredSeconds;
+
   /**
    * {@code currentPosition} is null without a valid fix. {@code installer} receives each verified
-   * file that supersedes that of {@code keyring}, or its missed one.
+   * file that supersedes that of {@code keyring} or its missed one, or has keys that a relay lacks.
    */
   public NetworkTransfer(
       Keyring keyring,
@@ -107,15 +118,20 @@ public final class NetworkTransfer implements Extension.Factory {
     this.currentPosition = currentPosition;
     this.random = random;
     this.installer = installer;
-    knownRevocationSums.add(sumRevocations(network));
+    addKnownSums(network);
     if (keyring.getMissedNetwork() != null) {
-      knownRevocationSums.add(sumRevocations(keyring.getMissedNetwork()));
+      addKnownSums(keyring.getMissedNetwork());
     }
   }
 
+  private void addKnownSums(NetworkFile file) {
+    knownRevocationSums.add(sumNumbers(file.getRevokedNumbers()));
+    knownRevocationSums.add(sumNumbers(file.collectRevocations()));
+  }
+
   /** Holder numbers are random, so their sum identifies the set. */
-  private static int sumRevocations(NetworkFile file) {
-    return file.getRevokedNumbers().stream().mapToInt(Integer::intValue).sum();
+  private static int sumNumbers(Set<Integer> revokedNumbers) {
+    return revokedNumbers.stream().mapToInt(Integer::intValue).sum();
   }
 
   @Override
@@ -158,12 +174,16 @@ public final class NetworkTransfer implements Extension.Factory {
   /**
    * Returns whether this node is in or beside the zone of {@code senderSite}, whose ID may differ
    * in the sender's file. A node without a fix cannot tell, and a courier has agreed to be
-   * followed.
+   * followed. A sender without a fix may be anywhere, so it counts only for an {@code isUrgent}
+   * file.
    */
-  private boolean isNearby(Position senderSite) {
+  private boolean isNearby(Position senderSite, boolean isUrgent) {
     Position site = findSite();
     if (site == null || keyring.isCourier()) {
       return true;
+    }
+    if (senderSite.equals(NO_SITE)) {
+      return isUrgent;
     }
     ZoneMap map = network.getZoneMap();
     int zone = map.findZone(site);
@@ -184,14 +204,37 @@ public final class NetworkTransfer implements Extension.Factory {
       if (!Arrays.equals(update.getSignerKey(), network.getSignerKey())) {
         return false;
       }
-      knownRevocationSums.add(sumRevocations(update));
-      if (network.isSupersededBy(update) || isBetterMissedFile(update)) {
-        installer.accept(update);
+      addKnownSums(update);
+      if (network.isSupersededBy(update)
+          || isBetterMissedFile(update)
+          || keyring.findLackingGeneration(update) != null) {
+        installOrDefer(update);
       }
       return true;
-    } catch (MalformedDataException | RefusedException e) {
+    } catch (MalformedDataException e) {
       // An earlier peer may have sent the false symbol, so this encounter continues.
       return false;
+    }
+  }
+
+  private void installOrDefer(NetworkFile file) {
+    try {
+      installer.accept(file);
+    } catch (RefusedException refusal) {
+      if (refusal.getCode().equals("store_full")
+          && (deferredFile == null || deferredFile.isSupersededBy(file))) {
+        deferredFile = file;
+        deferredSeconds = nowSeconds.getAsLong();
+      }
+    }
+  }
+
+  /** Installs the file for which the store had no space, if its retry is due. */
+  public void retryInstall() {
+    NetworkFile file = deferredFile;
+    if (file != null && Math.abs(nowSeconds.getAsLong() - deferredSeconds) >= RETRY_SECONDS) {
+      deferredFile = null;
+      installOrDefer(file);
     }
   }
 
@@ -206,7 +249,12 @@ public final class NetworkTransfer implements Extension.Factory {
     private final byte[] handshakeHash;
     private final boolean initiator;
     private final ArrayDeque<byte[]> controlRecords = new ArrayDeque<>(2);
-    private final @Nullable NetworkFile plainFile;
+    private final Role peerRole;
+    private @Nullable NetworkFile plainFile;
+
+    /** When the next key generation starts, whose edition a relay in range needs. */
+    private long switchSeconds;
+
     private final List<byte[]> catchUpKeys = keyring.getCatchUpKeys(nowSeconds.getAsLong());
     private boolean offerAnswered;
 
@@ -222,10 +270,8 @@ public final class NetworkTransfer implements Extension.Factory {
     Session(byte[] handshakeHash, boolean initiator, Role peerRole) {
       this.handshakeHash = handshakeHash;
       this.initiator = initiator;
-      plainFile = selectPlainFile(peerRole);
-      if (plainFile != null) {
-        controlRecords.add(prepend(FileOffer.encode(plainFile), OFFER));
-      }
+      this.peerRole = peerRole;
+      addPlainOffer();
       if (peerRole == Role.PHONE && !catchUpKeys.isEmpty()) {
         addSealedOffer(catchUpKeys.get(0), SEALED_OFFER, network);
       } else if (peerRole == Role.PHONE
@@ -236,12 +282,26 @@ public final class NetworkTransfer implements Extension.Factory {
       }
     }
 
+    private void addPlainOffer() {
+      NetworkFile file = selectPlainFile(peerRole);
+      if (file != null && !file.equals(plainFile)) {
+        plainFile = file;
+        controlRecords.add(prepend(FileOffer.encode(file), OFFER));
+      }
+      switchSeconds = network.getKeySchedule().findSwitchSeconds(nowSeconds.getAsLong());
+    }
+
     private void addSealedOffer(byte[] workerKey, byte kind, NetworkFile file) {
       Position site = findSite();
-      site = site == null ? Objects.requireNonNull(keyring.getHomePosition()) : site;
+      if (site == null) {
+        site = keyring.isCourier() ? Objects.requireNonNull(keyring.getHomePosition()) : NO_SITE;
+      }
+      // Release 0.5.0 must find its own sum in an offer of its own file.
+      int sum =
+          sumNumbers(kind == MISSED_OFFER ? file.collectRevocations() : file.getRevokedNumbers());
       ByteBuffer offer = ByteBuffer.allocate(SEALED_OFFER_BYTES);
       offer.putInt(site.xMetres()).putInt(site.yMetres()).put(FileOffer.encode(file));
-      controlRecords.add(sealRecord(workerKey, kind, offer.putInt(sumRevocations(file)).array()));
+      controlRecords.add(sealRecord(workerKey, kind, offer.putInt(sum).array()));
     }
 
     private byte[] sealRecord(byte[] workerKey, byte kind, byte[] body) {
@@ -255,6 +315,9 @@ public final class NetworkTransfer implements Extension.Factory {
 
     @Override
     public byte @Nullable [] pollRecord() {
+      if (nowSeconds.getAsLong() >= switchSeconds) {
+        addPlainOffer();
+      }
       if (!controlRecords.isEmpty() || pendingSymbolCount == 0) {
         return controlRecords.poll();
       }
@@ -280,7 +343,9 @@ public final class NetworkTransfer implements Extension.Factory {
       byte kind = record.get();
       // Other kinds are ignored, since a later version may add some.
       if (kind == OFFER && acceptsPlainOffer()) {
-        handleOffer(FileOffer.read(record), false, new byte[] {REQUEST});
+        FileOffer offer = FileOffer.read(record);
+        handleOffer(
+            offer, keyring.lacksRelayGeneration(offer.newestGeneration()), new byte[] {REQUEST});
       } else if (kind == REQUEST && plainFile != null) {
         handleRequest(plainFile);
       } else if (kind >= SEALED_OFFER && kind <= MISSED_REQUEST) {
@@ -307,16 +372,18 @@ public final class NetworkTransfer implements Extension.Factory {
     }
 
     private void handleSealedOffer(byte[] workerKey, boolean isMissed, ByteBuffer body) {
-      if (!isNearby(new Position(body.getInt(), body.getInt()))) {
-        return;
-      }
+      Position senderSite = new Position(body.getInt(), body.getInt());
       FileOffer offer = FileOffer.read(body);
       boolean hasSameSerial = offer.serialNumber() == network.getSerialNumber();
-      // An earlier file's holder installs this one, and then offers what it lacks as missed.
-      boolean mayAddRevocations =
-          !knownRevocationSums.contains(body.getInt()) && (isMissed || hasSameSerial);
-      byte requestKind = isMissed ? MISSED_REQUEST : SEALED_REQUEST;
-      handleOffer(offer, mayAddRevocations, sealRecord(workerKey, requestKind, new byte[0]));
+      boolean hasNewSum = !knownRevocationSums.contains(body.getInt());
+      boolean hasNewKeys = offer.newestGeneration() > network.getKeySchedule().getNewestNumber();
+      if (isNearby(senderSite, hasNewSum || hasNewKeys)) {
+        // An earlier file's holder installs this one, and then offers what it lacks as missed.
+        handleOffer(
+            offer,
+            hasNewSum && (isMissed || hasSameSerial),
+            sealRecord(workerKey, isMissed ? MISSED_REQUEST : SEALED_REQUEST, new byte[0]));
+      }
       if (isMissed || offerAnswered) {
         return;
       }
@@ -331,14 +398,15 @@ public final class NetworkTransfer implements Extension.Factory {
       }
     }
 
-    private void handleOffer(FileOffer offer, boolean mayAddRevocations, byte[] request) {
+    /** An offer that {@code mayAddContent} is requested even if its file is not newer. */
+    private void handleOffer(FileOffer offer, boolean mayAddContent, byte[] request) {
       int fileLength = offer.fileLength();
       if (fileLength <= 0 || fileLength > NetworkFile.MAX_BYTES) {
         throw new MalformedDataException("offer of a network file of " + fileLength + " bytes");
       }
       int maxLength =
           Math.max(ACCEPTED_LENGTH, ACCEPTED_GROWTH_FACTOR * network.getEncodedLength());
-      if ((mayAddRevocations || network.isOlderThan(offer.serialNumber(), offer.newestGeneration()))
+      if ((mayAddContent || network.isOlderThan(offer.serialNumber(), offer.newestGeneration()))
           && fileLength <= maxLength
           && sentRequestCount == 0
           && !network.isAdHoc()

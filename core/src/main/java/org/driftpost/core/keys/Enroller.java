@@ -14,6 +14,7 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.FieldReader;
+import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.MissedNetwork;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.StoredNetwork;
@@ -92,14 +93,14 @@ public final class Enroller {
   }
 
   /**
-   * Stages the enrollment in a sealed key grant, which outdates this object and its keyring.
-   * Returns false if it does not open. {@code spaceReserver} replaces the constructor's, which may
-   * commit.
+   * Stages the enrollment in a sealed key grant, unless it does not open. The keyring takes it at
+   * once, since a reload would end the link to a relay that has just streamed the grant. {@code
+   * spaceReserver} replaces the constructor's, which may commit.
    */
-  public boolean stageGrant(byte[] sealed, byte[] staticPrivateKey, IntPredicate spaceReserver) {
+  public void stageGrant(byte[] sealed, byte[] staticPrivateKey, IntPredicate spaceReserver) {
     Enrollment granted = keyring.openGrant(sealed, staticPrivateKey);
     if (granted == null) {
-      return false;
+      return;
     }
     byte[] body = granted.encode();
     if (!spaceReserver.test(records.getChargedBytes(RecordType.ENROLLMENT, body.length))) {
@@ -108,7 +109,7 @@ public final class Enroller {
     records.putSingle(RecordType.ENROLLMENT, body);
     // The dismissed worker may hold an open one-time code of this phone.
     issuer.removeTickets();
-    return true;
+    keyring.setEnrollment(granted);
   }
 
   /** Stages a newer file of the node's network. This object and its keyring are then outdated. */
@@ -122,10 +123,20 @@ public final class Enroller {
     stageNetwork(update, 0);
   }
 
-  /** Stages {@code file} as the {@link MissedNetwork}. This object's keyring is then outdated. */
-  public void stageMissedFile(NetworkFile file) {
-    requireSpace(MissedNetwork.getRequiredBytes(records, file), "a missed network file");
-    MissedNetwork.stage(records, file);
+  /**
+   * Stages what the node needs of a file that does not supersede its own: a relay takes a key
+   * generation, and a phone the {@link MissedNetwork}. This object's keyring is then outdated.
+   */
+  public void stageEarlierFile(NetworkFile file) {
+    KeyGeneration generation = keyring.findLackingGeneration(file);
+    if (generation == null) {
+      requireSpace(MissedNetwork.getRequiredBytes(records, file), "a missed network file");
+      MissedNetwork.stage(records, file);
+    } else {
+      byte[] body = new HeldKeys(generation, null).encode();
+      requireSpace(records.getChargedBytes(RecordType.REPLACED_KEYS, body.length), "new keys");
+      records.put(-1, RecordType.REPLACED_KEYS, body);
+    }
   }
 
   /** The file has no replaced generation, so the node keeps those that it may still need. */
@@ -141,7 +152,8 @@ public final class Enroller {
     int requiredBytes = enrollmentBytes + keyBytes + fileBytes;
     NetworkFile missed =
         keyring.getRole() == Role.PHONE
-            ? MissedNetwork.selectFile(update, keyring.getMissedNetwork(), keyring.getNetwork())
+            ? MissedNetwork.selectFile(
+                update, keyring.getMissedNetwork(), keyring.getNetwork().getSignedFile())
             : null;
     boolean keepsMissed =
         missed != null

@@ -1,5 +1,6 @@
 package org.driftpost.core.keys;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -38,8 +39,8 @@ import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that a node's enrollment and network file give it. Load a new one when either changes.
- * The caller must not change a returned array.
+ * The keys that a node's enrollment and network file give it. Load a new one when either changes,
+ * except by a key grant. The caller must not change a returned array.
  */
 public final class Keyring {
   private final NetworkFile network;
@@ -55,8 +56,8 @@ public final class Keyring {
   /** Every worker key that the node knows, valid or not, by generation. */
   private final SortedMap<Integer, byte[]> workerKeys = new TreeMap<>();
 
-  private final @Nullable Enrollment enrollment;
-  private final @Nullable Position home;
+  private @Nullable Enrollment enrollment;
+  private @Nullable Position home;
   @Nullable HeldTicket heldTicket;
 
   /** {@code random} is null for a simulated peer, which does not recognize a link to itself. */
@@ -66,10 +67,29 @@ public final class Keyring {
     this.network = network;
     missedNetwork = MissedNetwork.read(records);
     this.role = role;
-    enrollment = records.readSingle(RecordType.ENROLLMENT, Enrollment::decode).orElse(null);
-    home = enrollment == null ? null : enrollment.findHome(network);
     heldTicket = records.readSingle(RecordType.HELD_TICKET, HeldTicket::decode).orElse(null);
     records.readAll(RecordType.REPLACED_KEYS, HeldKeys::decode).forEach(this::addHeldKeys);
+    setEnrollment(records.readSingle(RecordType.ENROLLMENT, Enrollment::decode).orElse(null));
+    // The generations of another copy of the operator's directory precede those of the file.
+    int firstNumber = network.getKeySchedule().addFirstGeneration().generations().get(0).number();
+    heldSchedule =
+        new KeySchedule(
+            heldKeys.values().stream()
+                .map(HeldKeys::generation)
+                .sorted(
+                    comparingDouble(each -> isAbandoned(each) ? firstNumber - 0.5 : each.number()))
+                .collect(toList()));
+  }
+
+  /** Returns whether the file's newest generation replaces one with a higher number. */
+  private boolean isAbandoned(KeyGeneration generation) {
+    KeySchedule schedule = network.getKeySchedule();
+    return generation.number() > schedule.getNewestNumber() && !schedule.isFollowedBy(generation);
+  }
+
+  void setEnrollment(@Nullable Enrollment newEnrollment) {
+    enrollment = newEnrollment;
+    home = enrollment == null ? null : enrollment.findHome(network);
     // A relay's code of release 0.2.0 has secrets that are no longer used.
     Enrollment worker = role == Role.PHONE ? enrollment : null;
     if (worker != null) {
@@ -78,8 +98,6 @@ public final class Keyring {
     for (KeyGeneration generation : network.getKeySchedule().generations()) {
       addHeldKeys(new HeldKeys(generation, worker == null ? null : worker.findKeySet(generation)));
     }
-    heldSchedule =
-        new KeySchedule(heldKeys.values().stream().map(HeldKeys::generation).collect(toList()));
   }
 
   private void addHeldKeys(HeldKeys held) {
@@ -254,7 +272,7 @@ public final class Keyring {
   }
 
   EnrollmentStatus getStatus(long nowSeconds, Map<Long, CodeState> issuedCodes) {
-    KeySchedule schedule = network.getKeySchedule();
+    KeySchedule schedule = role == Role.RELAY ? heldSchedule : network.getKeySchedule();
     int generation = schedule.isEmpty() ? 0 : schedule.getCurrentGeneration(nowSeconds).number();
     Village village = home == null || isHub() ? null : network.getZoneMap().findVillage(home);
     return new EnrollmentStatus(
@@ -288,11 +306,33 @@ public final class Keyring {
         : null;
   }
 
-  /** Encodes the generations that have been in use and still decrypt, and {@code update} lacks. */
+  /** Returns whether this is a relay without the generation {@code number} or a later one. */
+  public boolean lacksRelayGeneration(int number) {
+    return role == Role.RELAY && !isHub() && number > heldSchedule.getNewestNumber();
+  }
+
+  /**
+   * Returns the generation that a relay needs of {@code file}, which is an earlier one; or null.
+   */
+  public @Nullable KeyGeneration findLackingGeneration(NetworkFile file) {
+    return file.getKeySchedule().generations().stream()
+        .filter(each -> lacksRelayGeneration(each.number()))
+        .filter(network.getKeySchedule()::isFollowedBy)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Encodes the generations that {@code update} lacks: those that have been in use and still
+   * decrypt, and the pending one, which an edition of the current generation omits.
+   */
   List<byte[]> encodeReplacedKeys(NetworkFile update, long nowSeconds) {
     List<KeyGeneration> kept = update.getKeySchedule().generations();
     return heldSchedule.getValidGenerations(nowSeconds, KeySchedule.UNWRAP_SECONDS).stream()
-        .filter(old -> old.startSeconds() <= nowSeconds)
+        .filter(
+            old ->
+                old.startSeconds() <= nowSeconds
+                    || (update.isRelayEdition() && update.getKeySchedule().isFollowedBy(old)))
         .filter(old -> kept.stream().noneMatch(generation -> generation.number() == old.number()))
         .map(old -> Objects.requireNonNull(heldKeys.get(old.number())).encode())
         .collect(toList());

@@ -2,7 +2,9 @@ package org.driftpost.core.network;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
 
@@ -23,6 +25,12 @@ public record GatewayKeys(List<HubEntry> hubs, List<GatewayEntry> gateways) {
   /** Returns true for a file of release 0.4.0, whose gateways share a key file instead. */
   public boolean isEmpty() {
     return hubs.isEmpty() && gateways.isEmpty();
+  }
+
+  GatewayKeys removeHubs(IntPredicate isRevoked) {
+    List<HubEntry> remaining = new ArrayList<>(hubs);
+    remaining.removeIf(hub -> isRevoked.test(hub.holderNumber()));
+    return new GatewayKeys(remaining, gateways);
   }
 
   void encode(Sections sections) {

@@ -29,6 +29,13 @@ public record KeySchedule(List<KeyGeneration> generations) {
     return isEmpty() ? 0 : generations.get(generations.size() - 1).number();
   }
 
+  /** Returns whether {@code generation} has a higher number and a later start than the last one. */
+  public boolean isFollowedBy(KeyGeneration generation) {
+    return generation.number() > getNewestNumber()
+        && (isEmpty()
+            || generation.startSeconds() > generations.get(generations.size() - 1).startSeconds());
+  }
+
   /**
    * Returns the current generation, then the future ones and those that were replaced less than
    * {@code retentionSeconds} ago.
@@ -61,6 +68,15 @@ public record KeySchedule(List<KeyGeneration> generations) {
   /** Returns the generation in use at {@code nowSeconds}. The schedule must not be empty. */
   public KeyGeneration getCurrentGeneration(long nowSeconds) {
     return getValidGenerations(nowSeconds, 0).get(0);
+  }
+
+  /** Returns the first start after {@code nowSeconds}, or {@link Long#MAX_VALUE}. */
+  public long findSwitchSeconds(long nowSeconds) {
+    return generations.stream()
+        .mapToLong(KeyGeneration::startSeconds)
+        .filter(startSeconds -> startSeconds > nowSeconds)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns this schedule, or generation 0 without keys if it is empty. */

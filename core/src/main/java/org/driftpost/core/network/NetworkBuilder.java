@@ -247,8 +247,9 @@ public final class NetworkBuilder {
   }
 
   private GatewayKeys buildGatewayKeys(ZoneMap zoneMap) {
-    GatewayKeys keys = new GatewayKeys(new ArrayList<>(hubs.values()), new ArrayList<>());
-    keys.hubs().removeIf(hub -> revokedCertificates.contains(hub.holderNumber()));
+    GatewayKeys keys =
+        new GatewayKeys(new ArrayList<>(hubs.values()), new ArrayList<>())
+            .removeHubs(revokedCertificates::contains);
     for (KeyHolder holder : gatewayHolders) {
       if (!revokedCertificates.contains(holder.number())) {
         int zone = zoneMap.findZone(holder.positions().get(0));
@@ -322,6 +323,11 @@ public final class NetworkBuilder {
   }
 
   public NetworkFile build() {
+    byte[] signerKey = Ed25519.generatePublicKey(signingKey);
+    revokedCertificates.addAll(offices.listRevokedNumbers());
+    keySchedule.generations().stream()
+        .filter(generation -> generation.number() > 0 && !generation.isIssued())
+        .forEach(each -> revokeCertificate(RevocationNumbers.deriveForRotation(signerKey, each)));
     ZoneMap zoneMap = buildZoneMap();
     Sections sections = encodeSections();
     zoneMap.encode(sections);
@@ -359,9 +365,7 @@ public final class NetworkBuilder {
           signingKey, serialNumber, sections, schedule, mergedFile == null ? previous : null);
     }
     byte[] signature = NetworkFile.signContent(signingKey, serialNumber, sections);
-    byte[] encoded =
-        NetworkFile.encodeSigned(
-            Ed25519.generatePublicKey(signingKey), serialNumber, sections, signature);
+    byte[] encoded = NetworkFile.encodeSigned(signerKey, serialNumber, sections, signature);
     checkLength(
         encoded.length,
         NetworkFile.MAX_BYTES,

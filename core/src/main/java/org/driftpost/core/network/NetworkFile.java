@@ -41,6 +41,7 @@ public final class NetworkFile {
   private static final Map<ByteBuffer, WeakReference<NetworkFile>> INSTANCES = new WeakHashMap<>();
 
   private final ByteBuffer encoded;
+  private final boolean isReduced;
   private final byte[] signerKey;
   private final int serialNumber;
   final Sections sections;
@@ -89,8 +90,10 @@ public final class NetworkFile {
             .build();
   }
 
-  private NetworkFile(byte[] bytes) {
+  /** {@code missed} is null, except in {@link #applyRevocations}. */
+  private NetworkFile(byte[] bytes, @Nullable NetworkFile missed) {
     encoded = ByteBuffer.wrap(bytes);
+    isReduced = missed != null;
     int signedLength = bytes.length - Ed25519.SIGNATURE_BYTES;
     if (signedLength < MAGIC.length || !Arrays.equals(Arrays.copyOf(bytes, MAGIC.length), MAGIC)) {
       throw new MalformedDataException("the data is not a Driftpost network file");
@@ -115,8 +118,10 @@ public final class NetworkFile {
     int latitude = origin.readSigned("latitude", 0, 90_000_000);
     projection = new Projection(latitude, origin.readSigned("longitude", 0, 180_000_000));
     zoneMap = ZoneMap.decode(sections);
-    gatewayKeys = GatewayKeys.decode(sections, zoneMap.getZoneCount());
-    officeKeys = OfficeKeys.decode(sections);
+    GatewayKeys listedKeys = GatewayKeys.decode(sections, zoneMap.getZoneCount());
+    gatewayKeys = missed == null ? listedKeys : listedKeys.removeHubs(missed::isRevoked);
+    OfficeKeys listedOffices = OfficeKeys.decode(sections);
+    officeKeys = missed == null ? listedOffices : listedOffices.addRevocations(missed.officeKeys);
     textCodec = new TextCodec(TextTableSection.decode(sections));
     appRelease = AppRelease.decode(sections.open(Sections.APP_RELEASE));
     keySchedule =
@@ -165,7 +170,7 @@ public final class NetworkFile {
       WeakReference<NetworkFile> reference = INSTANCES.get(ByteBuffer.wrap(bytes));
       NetworkFile file = reference == null ? null : reference.get();
       if (file == null) {
-        file = new NetworkFile(bytes.clone());
+        file = new NetworkFile(bytes.clone(), null);
         INSTANCES.remove(file.encoded);
         INSTANCES.put(file.encoded, new WeakReference<>(file));
       }
@@ -337,12 +342,42 @@ public final class NetworkFile {
     return revokedCertificates.contains(certificateNumber);
   }
 
+  /** Adds the numbers of the revoked offices, which a file of release 0.5.0 does not list. */
+  public Set<Integer> collectRevocations() {
+    Set<Integer> numbers = new TreeSet<>(revokedCertificates);
+    numbers.addAll(officeKeys.listRevokedNumbers());
+    return numbers;
+  }
+
   /**
    * Returns how many numbers {@code other} revokes and this file does not; 0 for another signer.
    */
   public int countLackingRevocations(NetworkFile other) {
-    return Arrays.equals(signerKey, other.signerKey) && !isAdHoc() && !isPlaceholder()
-        ? (int) other.revokedCertificates.stream().filter(number -> !isRevoked(number)).count()
-        : 0;
+    if (!Arrays.equals(signerKey, other.signerKey) || isAdHoc() || isPlaceholder()) {
+      return 0;
+    }
+    Set<Integer> lacking = other.collectRevocations();
+    lacking.removeAll(getSignedFile().collectRevocations());
+    return lacking.size();
+  }
+
+  /**
+   * Returns this file without the offices and hubs that {@code missed} revokes. The result has the
+   * same encoding, and counts those revocations as lacking.
+   */
+  public NetworkFile applyRevocations(@Nullable NetworkFile missed) {
+    if (missed == null) {
+      return this;
+    }
+    NetworkFile reduced = new NetworkFile(encoded.array(), missed);
+    boolean isUnchanged =
+        reduced.collectRevocations().equals(collectRevocations())
+            && reduced.gatewayKeys.hubs().size() == gatewayKeys.hubs().size();
+    return isUnchanged ? this : reduced;
+  }
+
+  /** Undoes {@link #applyRevocations}. */
+  public NetworkFile getSignedFile() {
+    return isReduced ? decode(encoded.array()) : this;
   }
 }

@@ -1,6 +1,7 @@
 package org.driftpost.core.network;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,22 @@ public record OfficeKeys(List<OfficeEntry> offices) {
     changed.remove(previous);
     changed.add(office);
     return new OfficeKeys(changed);
+  }
+
+  /** Returns a copy in which each office that {@code other} revokes is revoked too. */
+  OfficeKeys addRevocations(OfficeKeys other) {
+    OfficeKeys merged = this;
+    for (OfficeEntry office : other.offices) {
+      merged = office.isRevoked() ? merged.put(office) : merged;
+    }
+    return merged;
+  }
+
+  List<Integer> listRevokedNumbers() {
+    return offices.stream()
+        .filter(OfficeEntry::isRevoked)
+        .map(office -> RevocationNumbers.deriveForOffice(office.publicKey()))
+        .collect(toList());
   }
 
   void encode(Sections sections) {

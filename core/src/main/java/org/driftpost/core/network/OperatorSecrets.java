@@ -68,8 +68,9 @@ public final class OperatorSecrets {
           records.remove(holder.number());
           continue;
         }
-        // Every code holds generation 0, so the file stays small until the first rotation.
-        if (generation.number() > 0
+        // Every code holds generation 0, so the file stays small until the first rotation. From
+        // then on a phone may have a granted holder, and with it no code.
+        if (schedule.getNewestNumber() > 0
             || records.containsKey(holder.number())
             || codesLackKeys
             || outdatedNumbers.contains(holder.number())

@@ -26,6 +26,7 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.network.MissedNetwork;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
 import org.driftpost.core.network.Setting;
@@ -101,7 +102,7 @@ public final class LoadedNode implements EncounterHost {
     this.records = records;
     enforceCapacity(storage, records);
     role = NodeRecords.readRole(records);
-    network = StoredNetwork.read(records);
+    network = StoredNetwork.read(records).applyRevocations(MissedNetwork.read(records));
     releases.setRelease(network.getAppRelease());
     preferences = Preferences.load(records);
     committer = new Committer(records);
@@ -172,6 +173,14 @@ public final class LoadedNode implements EncounterHost {
       // A lost deduplication entry or address index has the same effect as an old disk.
       endpoint.handleRestore();
       commit();
+    }
+    remapFix();
+  }
+
+  /** An update can put the fix into another zone, which starts a stay as a fix there would. */
+  private void remapFix() {
+    if (movement.remapFix()) {
+      startStay();
     }
   }
 
@@ -374,6 +383,7 @@ public final class LoadedNode implements EncounterHost {
   /** Continues with what a replaced instance knew only in memory. */
   public void copyTransientState(LoadedNode previous) {
     movement.copyFix(previous.movement);
+    remapFix();
     endpoint.copySuspensions(previous.endpoint);
     lastEncounterSeconds = previous.lastEncounterSeconds;
   }

@@ -41,7 +41,7 @@ public final class ReleaseTransfer {
   private int downloadIndex;
   private @Nullable ByteBuffer download;
 
-  /** Set once a segment was false or could not be stored, which ends this link's downloads. */
+  /** Set once a segment was false or the disk has failed, which ends this link's downloads. */
   private boolean hasFailed;
 
   public ReleaseTransfer(ReleaseStore store, long seed) {
@@ -146,7 +146,8 @@ public final class ReleaseTransfer {
     if (!segment.hasRemaining()) {
       download = null;
       awaitedIndexes = null;
-      hasFailed = !store.tryAddSegment(downloadIndex, segment.array());
+      // A full disk only pauses the requests.
+      hasFailed = !store.tryAddSegment(downloadIndex, segment.array()) && store.hasSpace();
     }
   }
 

@@ -120,18 +120,32 @@ public final class MovementTracker {
   /** Continues with the sensor readings of a tracker that a reload has replaced. */
   public void copyFix(MovementTracker previous) {
     if (position == null) {
-      // A failed commit may have lost the move to that fix's zone.
-      boolean sameZone = previous.getCurrentZone() == getCurrentZone();
-      position = sameZone ? previous.position : null;
-      site = sameZone ? previous.site : null;
-      if (position != null && site != null) {
-        // An update may have moved the site, or added a nearer one.
-        Position currentSite = findSite(position);
-        site = network.getZoneMap().findZone(currentSite) == getCurrentZone() ? currentSite : site;
-      }
+      // A failed commit may have lost the move to that fix's zone. An update's commit includes it.
+      boolean isStored =
+          previous.getCurrentZone() == getCurrentZone()
+              || previous.network.getSerialNumber() != network.getSerialNumber();
+      position = isStored ? previous.position : null;
+      site = isStored ? previous.site : null;
     }
     motion = previous.motion;
     netTravelMillis = previous.netTravelMillis;
+  }
+
+  /**
+   * Maps the fix, or after a restart its site, to the present sites and zones, which an update may
+   * have changed. The fix keeps its age. Returns whether the current zone has changed.
+   */
+  public boolean remapFix() {
+    if (site == null) {
+      return false;
+    }
+    int previousZone = getCurrentZone();
+    site = findSite(position == null ? site : position);
+    int zone = network.getZoneMap().findZone(site);
+    if (zone != previousZone) {
+      recordZone(zone);
+    }
+    return getCurrentZone() != previousZone;
   }
 
   /** Writes what the stay needs after a kill. It has the site, and never the fix. */

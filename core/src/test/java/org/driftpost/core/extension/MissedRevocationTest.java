@@ -8,6 +8,7 @@ import static org.driftpost.core.network.NetworkFixtures.createSite;
 import java.util.List;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.OfficeKeys.OfficeEntry;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,46 @@ class MissedRevocationTest {
 
     assertThat(holder.node.getMissedNetwork()).isNull();
     assertThat(other.node.getMissedNetwork()).isSameAs(missed);
+  }
+
+  @Test
+  void missedRevocationOfAnOfficeAndAHubHoldsAndReturns() {
+    byte[] officeKey = network.addPhone(0).node.getMessenger().getOffice().getPublicKey();
+    NetworkFile backup =
+        NetworkBuilder.startUpdate(SIGNING_KEY, network.file)
+            .putOffice(new OfficeEntry("North", officeKey, false))
+            .putHub("hub", "hub.example", 1, MISSED_NUMBER)
+            .build();
+    NetworkFile withoutOffice =
+        NetworkBuilder.startUpdate(SIGNING_KEY, backup)
+            .putOffice(new OfficeEntry("North", officeKey, true))
+            .build();
+    NetworkFile latest = revokeNumber(revokeNumber(backup, 7), 8);
+
+    List<NetworkFile> afterOffice = returnMissedFile(withoutOffice, latest);
+    List<NetworkFile> afterHub = returnMissedFile(revokeNumber(backup, MISSED_NUMBER), latest);
+
+    assertThat(afterOffice).allMatch(file -> file.getOfficeKeys().find(officeKey).isRevoked());
+    assertThat(afterHub).allMatch(file -> file.getGatewayKeys().hubs().isEmpty());
+  }
+
+  @Test
+  void missedRotationReturns() {
+    NetworkFile rotated =
+        NetworkBuilder.startUpdate(SIGNING_KEY, network.file).addKeyGeneration(1L << 31).build();
+
+    returnMissedFile(rotated, revokeNumber(revokeNumber(network.file, 7), 8));
+  }
+
+  /** Asserts that {@code missedFile} reaches the operator, and returns the files now in use. */
+  private List<NetworkFile> returnMissedFile(NetworkFile missedFile, NetworkFile latest) {
+    TestDevice operator = addPhone(latest);
+    TestDevice holder = addPhone(missedFile);
+    meetRepeatedly(operator, holder);
+    holder.restartAfterPowerLoss();
+    assertThat(operator.node.getMissedNetwork()).isSameAs(missedFile);
+    assertThat(holder.node.getNetwork().encode()).isEqualTo(latest.encode());
+    return List.of(operator.node.getNetwork(), holder.node.getNetwork());
   }
 
   private TestDevice addPhone(NetworkFile file) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.core.network.NetworkFixtures.SIGNING_KEY;
 import static org.driftpost.core.network.NetworkFixtures.createBuilder;
 import static org.driftpost.core.network.NetworkFixtures.createKey;
+import static org.driftpost.core.network.NetworkFixtures.createPairedBuilder;
 import static org.driftpost.core.network.NetworkFixtures.createRandomSites;
 import static org.driftpost.core.network.NetworkFixtures.createSite;
 
@@ -76,6 +77,63 @@ class OperatedNetworkTest {
     network.meet(source, phone);
 
     assertThat(phone.node.getNetwork()).isSameAs(merged);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "1, false"})
+  void fixFollowsAnUpdateThatSplitsOrMergesItsZone(int zoneAfterUpdate, boolean restarts) {
+    TestNetwork paired = new TestNetwork(createPairedBuilder(4).build(), SIGNING_KEY, 1);
+    TestDevice phone = paired.addPhone(1);
+    phone.setFix(1);
+    NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, paired.file);
+    int[] zones = {zoneAfterUpdate == 1 ? 1 : 0, zoneAfterUpdate, 1, 1};
+    for (int site = 0; site < zones.length; site++) {
+      builder.addRelay(createSite(site * 10_000, 0, 200), zones[site]);
+    }
+    NetworkFile update = builder.addRelay(createSite(90_000, 0, 200)).build();
+
+    phone.node.updateNetwork(update);
+    if (restarts) {
+      phone.restart();
+    }
+
+    assertThat(phone.node.getStatus().currentZone()).isEqualTo(zoneAfterUpdate);
+    assertThat(phone.node.getStatus().positionNeeded()).isFalse();
+    paired.clock.advanceSeconds(31 * 60);
+    assertThat(phone.node.getStatus().positionNeeded()).isTrue();
+  }
+
+  @Test
+  void updateForWhichTheDiskWasFullIsInstalledWithoutAnotherLink() {
+    TestDevice sender = addUpdatedPhone();
+    TestDevice receiver = network.addPhone(0);
+    receiver.storage.setLimitBytes(receiver.storage.getTotalBytes() + 20_000);
+    receiver.restart();
+    TestLink link = new TestLink(sender, receiver, TestLink.WIFI).runFor(5, false);
+    assertThat(receiver.node.getNetwork().getSerialNumber()).isOne();
+
+    receiver.storage.setLimitBytes(Long.MAX_VALUE);
+    link.runFor(60, false);
+    receiver.node.applyNetworkUpdate();
+
+    assertThat(receiver.node.getNetwork().getSerialNumber()).isEqualTo(2);
+  }
+
+  @Test
+  void phoneWithoutAFixGivesOneWithAFixOnlyAnUpdateThatRevokes() {
+    TestDevice sender = network.addPhoneWithoutFix(0);
+    TestDevice receiver = network.addPhone(0);
+    NetworkFile plain = NetworkBuilder.startUpdate(SIGNING_KEY, network.file).build();
+    NetworkFile revoking =
+        NetworkBuilder.startUpdate(SIGNING_KEY, plain).revokeCertificate(7).build();
+
+    sender.node.updateNetwork(plain);
+    network.meet(sender, receiver);
+    assertThat(receiver.node.getNetwork()).isSameAs(network.file);
+
+    sender.node.updateNetwork(revoking);
+    network.meet(sender, receiver);
+    assertThat(receiver.node.getNetwork()).isSameAs(revoking);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.OfficeKeys;
 import org.driftpost.core.network.OperatorSecrets;
+import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.SeededRandom;
 import org.driftpost.core.testing.TestDevice;
@@ -176,6 +177,24 @@ class KeyGrantTest {
     assertThat(carriesMessage(ram, sita, office)).isTrue();
     sita.node.updateNetwork(file);
     assertThat(getState(sita)).isEqualTo(State.ENROLLED);
+  }
+
+  @Test
+  void grantThatOvertakesANewZoneStillGivesItsKey() {
+    NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, file);
+    for (int site = 0; site < 3; site++) {
+      builder.addRelay(new RelaySite("site" + site, TestNetwork.getPosition(site), 200), site);
+      builder.addRoute(0, site, 50);
+    }
+    file = builder.addKeyHolder(createVillage(firstHolder)).build();
+    revokeVillage(firstHolder, 100);
+    grantAll(100);
+    exchangeAll(office, sita);
+
+    sita.node.updateNetwork(file);
+    sita.moveTo(2);
+
+    assertThat(sita.node.getStatus().zoneKeyMissing()).isFalse();
   }
 
   @Test

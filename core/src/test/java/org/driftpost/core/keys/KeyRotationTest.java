@@ -32,6 +32,8 @@ import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rotations between real nodes, which may have missed any number of them. */
 class KeyRotationTest {
@@ -177,6 +179,57 @@ class KeyRotationTest {
     relay.restartAfterPowerLoss();
 
     assertThat(tryDeliver(createDevice(VILLAGE), createDevice(VILLAGE), relay)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void laterEditionDoesNotKeepARelayFromAPendingGeneration(boolean relayHasRotation) {
+    TestDevice relay = createDevice(file, Role.RELAY);
+    TestDevice revoked = createDevice(createHolder(9, Kind.VILLAGE, 0));
+    publishRotation(startUpdate(), DAY_SECONDS);
+    if (relayHasRotation) {
+      relay.node.updateNetwork(file);
+    }
+    NetworkFile later = startUpdate().set(Setting.MAX_RESENDS, 3).build();
+    relay.node.updateNetwork(later.getRelayEdition(getNowSeconds()));
+    network.clock.advanceSeconds(2 * DAY_SECONDS + 60);
+
+    if (!relayHasRotation) {
+      network.meet(createDevice(VILLAGE), relay);
+    }
+    relay.restartAfterPowerLoss();
+
+    assertThat(relay.node.getStatus().enrollment().keyGeneration()).isOne();
+    network.meet(revoked, relay);
+    assertThat(relay.node.getStatus().envelopeCount()).isZero();
+    assertThat(tryDeliver(createDevice(VILLAGE), createDevice(VILLAGE), relay)).isTrue();
+    assertThat(relay.node.getNetwork().getInt(Setting.MAX_RESENDS)).isEqualTo(3);
+  }
+
+  @Test
+  void relayGivesUpAHigherGenerationOfAnotherCopyForOneThatStartsLater() {
+    publishRotation(startUpdate(), 0);
+    publishRotation(startUpdate(), 0);
+    TestDevice relay = createDevice(file, Role.RELAY);
+    network.clock.advanceSeconds(3 * DAY_SECONDS);
+    file = network.file;
+    file = startUpdate().build();
+    file = startUpdate().build();
+    publishRotation(startUpdate(), 0);
+
+    relay.node.updateNetwork(file);
+
+    assertThat(tryDeliver(createDevice(VILLAGE), createDevice(VILLAGE), relay)).isTrue();
+  }
+
+  @Test
+  void linkThatOutlastsASwitchGivesTheRelayTheNewGeneration() {
+    TestDevice relay = createDevice(file, Role.RELAY);
+    publishRotation(startUpdate(), 100);
+
+    new TestLink(createDevice(VILLAGE), relay, TestLink.WIFI).runFor(200, false);
+
+    assertThat(relay.node.getNetwork().getKeySchedule().getNewestNumber()).isOne();
   }
 
   @Test

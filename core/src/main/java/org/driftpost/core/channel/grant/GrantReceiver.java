@@ -11,6 +11,7 @@ import org.driftpost.core.channel.protocol.Item;
 import org.driftpost.core.channel.protocol.Outcome;
 import org.driftpost.core.channel.protocol.Reconcilable;
 import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Fields;
@@ -32,6 +33,7 @@ public final class GrantReceiver extends NoticeTraffic implements Reconcilable {
   private record Entry(int recordId, long sessionMark, HolderStatement statement) {}
 
   private final ChannelStore store;
+  private final Changes changes;
   private final Identity identity;
   private final Devices devices;
   private final Directory directory;
@@ -40,12 +42,14 @@ public final class GrantReceiver extends NoticeTraffic implements Reconcilable {
 
   public GrantReceiver(
       ChannelStore store,
+      Changes changes,
       Identity identity,
       Devices devices,
       Directory directory,
       Carrier carrier) {
     super(Item.Kind.NOTICE);
     this.store = store;
+    this.changes = changes;
     this.identity = identity;
     this.devices = devices;
     this.directory = directory;
@@ -115,8 +119,10 @@ public final class GrantReceiver extends NoticeTraffic implements Reconcilable {
       return null;
     }
     byte[] sealed = Arrays.copyOfRange(packet.body(), 1, packet.body().length);
-    return carrier.applyKeyGrant(sealed, identity.getPrivateKey())
-        ? Outcome.APPLIED
-        : Outcome.DEFERRED;
+    if (!carrier.applyKeyGrant(sealed, identity.getPrivateKey())) {
+      return Outcome.DEFERRED;
+    }
+    entriesByDeviceId.keySet().forEach(changes::markDevice);
+    return Outcome.APPLIED;
   }
 }

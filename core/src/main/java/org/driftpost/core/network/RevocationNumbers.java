@@ -1,0 +1,30 @@
+package org.driftpost.core.network;
+
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.crypto.Kdf;
+
+/**
+ * The numbers under which a file lists the revocations that have no holder. Phones compare only
+ * that list, so they return a {@link MissedNetwork} for any kind of revocation.
+ */
+final class RevocationNumbers {
+  private RevocationNumbers() {}
+
+  static int deriveForOffice(byte[] publicKey) {
+    return toNumber(Kdf.derive(publicKey, "revoked office"));
+  }
+
+  /** A rotation revokes the earlier keys, which the phones of a removed village still have. */
+  static int deriveForRotation(byte[] signerKey, KeyGeneration generation) {
+    return toNumber(
+        Kdf.derive(
+            signerKey,
+            "key rotation",
+            Pack.intToBigEndian(generation.number()),
+            Pack.longToBigEndian(generation.startSeconds())));
+  }
+
+  private static int toNumber(byte[] hash) {
+    return Pack.bigEndianToInt(hash, 0) >>> 1;
+  }
+}

@@ -1,0 +1,8 @@
+# A phone without a fix told its home village to any holder of a code
+
+- **Found by:** the tester of the carrying layer
+- **Symptom:** A peer with a revoked code from another district read the home sites of three phones from their offers of the network file.
+- **Cause:** The offer names the sender's site, against tunnels, and fell back to the home. It is sealed under the worker key of generation 0, which every code has for ever. No attack read that record.
+- **Fix:** Without a fix the offer names no site. A courier, who has agreed to be followed, still names its home. See [the decision](../offer-without-a-site.md).
+- **Cost:** A phone without a fix gives one with a fix only a file that adds a revocation or a rotation, and a relay can tunnel such a file. A phone with 0.5.0 and a fix takes none from it, except at the map's south-western edge.
+- **Test:** `OwnerInvariantTest` (`HOME`, without a fix), `OperatedNetworkTest.phoneWithoutAFixGives…`
