@@ -31,6 +31,11 @@ record MissingNode(NetworkFile network) implements OperatorNode {
   }
 
   @Override
+  public Instant readConfirmedTime() {
+    return Instant.now();
+  }
+
+  @Override
   public boolean isRestored() {
     return true;
   }

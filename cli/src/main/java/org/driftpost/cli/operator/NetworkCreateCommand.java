@@ -1,5 +1,6 @@
 package org.driftpost.cli.operator;
 
+import org.driftpost.host.storage.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,24 +49,15 @@ final class NetworkCreateCommand extends OperatorSupport implements Callable<Int
 
   @Override
   public Integer call() throws IOException {
-    if (OperatorState.existsIn(outputDirectory)
-        && Files.exists(outputDirectory.resolve(NetworkDirectory.NETWORK_FILE_NAME))) {
-      throw createExistenceError();
-    }
+    checkNotFinished();
     List<RelayRow> rows = RelaySpreadsheet.readRows(spreadsheet);
     OperatorState state =
         NetworkDirectory.planNetwork(
             rows, officeName == null ? rows.get(0).name() : officeName, settings::applyTo);
     byte[] secret = encryption.chooseSecret(secrets, EncryptionOptions.Default.AT_TERMINAL);
-    if (OperatorState.existsIn(outputDirectory)) {
-      state = readUnfinishedState(state);
-    } else if (NodeConnection.existsIn(outputDirectory)) {
-      throw new RefusedException(
-          outputDirectory
-              + " holds a node but no operator.json; restore that file, or use another --out");
-    } else {
-      PrivateFiles.createDirectory(outputDirectory);
-      NetworkDirectory.writeState(outputDirectory, state, secret);
+    PrivateFiles.createDirectory(outputDirectory);
+    try (DirectoryLock unused = NetworkDirectory.acquireLock(outputDirectory)) {
+      state = commitState(state, secret);
     }
     DirectoryOptions.openDirectory(outputDirectory, secrets, false, notice -> {}).close();
     if (secret == null) {
@@ -85,8 +77,36 @@ final class NetworkCreateCommand extends OperatorSupport implements Callable<Int
     return ExitCode.OK;
   }
 
-  /** Returns the state that an interrupted run with the same plan has committed. */
-  private OperatorState readUnfinishedState(OperatorState planned) throws IOException {
+  private void checkNotFinished() {
+    if (OperatorState.existsIn(outputDirectory)
+        && Files.exists(outputDirectory.resolve(NetworkDirectory.NETWORK_FILE_NAME))) {
+      throw createExistenceError();
+    }
+  }
+
+  /** Returns {@code planned}, or the state of an interrupted run with the same plan. */
+  private OperatorState commitState(OperatorState planned, byte @Nullable [] secret)
+      throws IOException {
+    checkNotFinished();
+    if (OperatorState.existsIn(outputDirectory)) {
+      return readUnfinishedState(planned, secret != null);
+    }
+    if (NodeConnection.existsIn(outputDirectory)) {
+      throw new RefusedException(
+          outputDirectory
+              + " holds a node but no operator.json; restore that file, or use another --out");
+    }
+    NetworkDirectory.writeState(outputDirectory, planned, secret);
+    return planned;
+  }
+
+  private OperatorState readUnfinishedState(OperatorState planned, boolean isEncrypted)
+      throws IOException {
+    if (OperatorState.isEncryptedIn(outputDirectory) != isEncrypted) {
+      throw new RefusedException(
+          "%s holds an unfinished network whose signing key is %s; repeat that command, or use another --out"
+              .formatted(outputDirectory, isEncrypted ? "not encrypted" : "encrypted"));
+    }
     OperatorState saved = OperatorState.read(outputDirectory, secrets);
     if (!saved.hasSamePlan(planned)) {
       throw createExistenceError();

@@ -1,5 +1,6 @@
 package org.driftpost.cli.operator;
 
+import org.driftpost.operator.directory.Courier;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -66,8 +67,10 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
 
   @Option(
       names = "--gateway",
-      description = "The courier is its home's gateway, with a link to the hubs.")
-  private boolean gateway;
+      negatable = true,
+      description =
+          "The courier is its home's gateway, with a link to the hubs. Default: as it was, or no.")
+  private @Nullable Boolean gateway;
 
   @Option(
       names = "--hub",
@@ -89,7 +92,7 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
         givenCount == (all ? 0 : 1), "give one of ZONE_OR_RELAY, --all, --courier and --hub");
     checkUsage((hubName == null) == (hubAddress == null), "--hub and --address need each other");
     checkUsage(
-        courierName == null ? route.isEmpty() && !gateway : !route.isEmpty(),
+        courierName == null ? route.isEmpty() && gateway == null : !route.isEmpty(),
         "--courier needs --route, and --route and --gateway need --courier");
     checkUsage(!forRelay || villageName != null, "--for-relay needs the relay's name");
     checkUsage(output != null || all, "--out FILE is required");
@@ -128,13 +131,20 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
 
   private void writeCourierCode(NetworkDirectory directory, String name, Path file)
       throws IOException {
+    boolean wasGateway = directory.getState().findCourier(name).filter(Courier::gateway).isPresent();
+    boolean isGateway = gateway == null ? wasGateway : gateway;
     writeNewCode(
         directory,
         name,
         file,
-        update -> update.putCourier(name, route, gateway),
+        update -> update.putCourier(name, route, isGateway),
         state -> state.issueCourierCode(state.findCourier(name).orElseThrow()));
-    if (gateway) {
+    if (wasGateway) {
+      printLine(
+          isGateway
+              ? "It stays a gateway, in the first village of its route; --no-gateway ends that."
+              : "It is no longer a gateway.");
+    } else if (isGateway) {
       printLine(
           "A gateway must start unattended: use 'init --enrollment' with --no-encrypt or --key-file.");
     }

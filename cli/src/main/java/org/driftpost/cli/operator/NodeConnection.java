@@ -25,7 +25,13 @@ final class NodeConnection implements OperatorNode {
   private final NodeClient client;
 
   NodeConnection(Path directory, SecretSource secrets) throws IOException {
-    client = new NodeClient(DataDirectory.find(getNodePath(directory)), secrets);
+    this(directory, secrets, false);
+  }
+
+  /** A node that {@code isReadOnly} is not even converted to this release's format. */
+  NodeConnection(Path directory, SecretSource secrets, boolean isReadOnly) throws IOException {
+    DataDirectory data = DataDirectory.find(getNodePath(directory));
+    client = new NodeClient(isReadOnly ? data.toReadOnly() : data, secrets);
   }
 
   static Path getNodePath(Path directory) {

@@ -31,7 +31,7 @@ record NodeOpener(Path path, SecretSource secrets, boolean dryRun, Consumer<Stri
           "created the missing node in %s; it has neither later updates nor the keys of earlier relays' reports: see Restore in operator-directory.md"
               .formatted(NodeConnection.getNodePath(path)));
     }
-    return new NodeConnection(path, secrets);
+    return new NodeConnection(path, secrets, dryRun);
   }
 
   @Override

@@ -121,7 +121,7 @@ public final class RelayCommand extends OperatorSupport {
           boolean rotateKeys)
       throws IOException {
     if (signer.signUpdate(rotateKeys, update -> names.forEach(update::revokeRelay))) {
-      printLine("Revoked " + String.join("; ", names) + ".");
+      printLine("Revoked " + String.join("; ", names) + ". That ends the relay; its village keeps its code.");
     }
   }
 }

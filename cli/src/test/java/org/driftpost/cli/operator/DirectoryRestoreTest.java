@@ -114,6 +114,23 @@ class DirectoryRestoreTest {
   }
 
   @Test
+  void mergeKeepsTheCodeOfAVillageThatWasRevokedBeforeAndAfterTheBackup() throws IOException {
+    operator.run("network", "revoke", "Ford");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "Ford");
+    TestNode phone = operator.createPhone("phone", "Ford");
+    byte[] missed = operator.readNetwork().encode();
+    restoreStateAlone(backup);
+    operator.run("network", "confirm");
+    operator.run("network", "update", "--set=max_resends=3");
+    Files.write(operator.getNetworkPath(), missed);
+
+    operator.run("network", "update", "--yes");
+
+    assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Ford");
+  }
+
+  @Test
   void dryRunCreatesNoMissingNode() throws IOException {
     restoreStateAlone(Files.readAllBytes(getStateFile()));
     assertThat(operator.run("network", "revoke", "Ford", "--dry-run")).contains("Network file 2");

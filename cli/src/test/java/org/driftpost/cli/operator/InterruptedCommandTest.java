@@ -1,5 +1,6 @@
 package org.driftpost.cli.operator;
 
+import org.driftpost.host.storage.DirectoryLock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.operator.TestOperator.ROWS;
 import static org.driftpost.cli.operator.TestOperator.assertRefused;
@@ -57,6 +58,27 @@ class InterruptedCommandTest {
 
     assertThat(operator.readNetwork().encode()).isEqualTo(network.encode());
     assertThat(readEnrollment(operator.getNode())).isEqualTo("enrolled Market");
+  }
+
+  @Test
+  void repeatedCreationWithAPassphraseDoesNotKeepAPlainSigningKey() throws IOException {
+    Files.delete(operator.getNetworkPath());
+    Path passphrase = Files.writeString(root.resolve("passphrase"), "a long test passphrase");
+
+    assertRefused(operator.createNetwork(ROWS, "--passphrase-file=" + passphrase), "not encrypted");
+  }
+
+  @Test
+  @SuppressWarnings("try") // The lock only has to be held.
+  void creationWritesNothingWhileAnotherHasTheDirectory(@TempDir Path otherRoot) throws IOException {
+    TestOperator other = new TestOperator(otherRoot);
+    PrivateFiles.createDirectory(other.getDirectory());
+
+    try (DirectoryLock lock = DirectoryLock.tryAcquire(other.getDirectory())) {
+      assertRefused(other.createNetwork(ROWS), "in use by another command");
+    }
+
+    assertThat(other.getDirectory().resolve("operator.json")).doesNotExist();
   }
 
   @Test

@@ -1,5 +1,12 @@
 package org.driftpost.cli.operator;
 
+import org.driftpost.operator.directory.OperatorState;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.core.testing.TestNetwork;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.network.KeySchedule;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.operator.TestOperator.ROWS;
 import static org.driftpost.cli.operator.TestOperator.assertRefused;
@@ -66,6 +73,43 @@ class RevocationTest {
     operator.run("network", "update", operator.writeSpreadsheet(ROWS + "Mill,-3.32,36.78,20\n"));
     assertRefused(operator.tryRun("network", "revoke", "1"), "(Ford; Mill)");
     assertThat(operator.run("network", "revoke", "0")).contains("Revoked Market.");
+  }
+
+  @Test
+  void updateWithADateBeyondTheSwitchKeepsTheOverlap() throws IOException {
+    operator.run("network", "revoke", "Ford");
+    operator.getNode().run("clock", "set", Instant.now().plus(Duration.ofDays(30)).toString());
+
+    operator.run("network", "update", "--set=max_resends=3");
+    operator.run("network", "revoke", "Market");
+
+    KeySchedule schedule = operator.readNetwork().getKeySchedule();
+    assertThat(schedule.getCurrentGeneration(Instant.now().getEpochSecond()).number()).isZero();
+  }
+
+  @Test
+  void updateIsRefusedWhileTheClockIsUntrusted() throws IOException {
+    OperatorState state = OperatorState.read(operator.getDirectory(), SecretSource.NONE);
+    TestDevice device = new TestNetwork(state.network(), state.signingKey(), 1).addPhone(0);
+    device.clock.setWallMillis(device.clock.getWallMillis() - Duration.ofDays(30).toMillis());
+
+    try (NetworkDirectory directory =
+        new NetworkDirectory(
+            operator.getDirectory(), SecretSource.NONE, new MemoryOperatorNode(device), line -> {})) {
+      directory.synchronize(false);
+      assertThatThrownBy(() -> directory.startUpdate(false)).hasMessageContaining("clock set");
+    }
+  }
+
+  @Test
+  void gatewayStaysOneWhenItsRouteChangesUntilThatIsEnded() throws IOException {
+    operator.enrollCourier("uplink", "Ford", "--gateway");
+
+    operator.enrollCourier("uplink", "Market");
+    assertThat(operator.readNetwork().getGatewayKeys().gateways()).hasSize(1);
+
+    operator.enrollCourier("uplink", "Market", "--no-gateway");
+    assertThat(operator.readNetwork().getGatewayKeys().gateways()).isEmpty();
   }
 
   @Test

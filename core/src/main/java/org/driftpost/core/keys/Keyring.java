@@ -56,6 +56,9 @@ public final class Keyring {
   /** Every worker key that the node knows, valid or not, by generation. */
   private final SortedMap<Integer, byte[]> workerKeys = new TreeMap<>();
 
+  /** The worker secret of generation 0, under which phones offer the network file. */
+  private byte @Nullable [] catchUpSecret;
+
   private @Nullable Enrollment enrollment;
   private @Nullable Position home;
   @Nullable HeldTicket heldTicket;
@@ -110,6 +113,7 @@ public final class Keyring {
   }
 
   private void addWorkerKey(KeySet secrets) {
+    catchUpSecret = secrets.generation() == 0 ? secrets.workerSecret() : catchUpSecret;
     workerKeys.put(secrets.generation(), Kdf.derive(secrets.workerSecret(), "worker key"));
   }
 
@@ -324,18 +328,26 @@ public final class Keyring {
 
   /**
    * Encodes the generations that {@code update} lacks: those that have been in use and still
-   * decrypt, and the pending one, which an edition of the current generation omits.
+   * decrypt, and the pending one, which an edition of the current generation omits. The secret of
+   * generation 0 always stays, since a file of another copy may have no record for this phone.
    */
   List<byte[]> encodeReplacedKeys(NetworkFile update, long nowSeconds) {
     List<KeyGeneration> kept = update.getKeySchedule().generations();
-    return heldSchedule.getValidGenerations(nowSeconds, KeySchedule.UNWRAP_SECONDS).stream()
+    SortedMap<Integer, HeldKeys> replaced = new TreeMap<>();
+    if (catchUpSecret != null) {
+      KeySet secrets = new KeySet(0, catchUpSecret, new TreeMap<>());
+      replaced.put(0, new HeldKeys(new KeyGeneration(0, 0), secrets));
+    }
+    heldSchedule.getValidGenerations(nowSeconds, KeySchedule.UNWRAP_SECONDS).stream()
         .filter(
             old ->
                 old.startSeconds() <= nowSeconds
                     || (update.isRelayEdition() && update.getKeySchedule().isFollowedBy(old)))
         .filter(old -> kept.stream().noneMatch(generation -> generation.number() == old.number()))
-        .map(old -> Objects.requireNonNull(heldKeys.get(old.number())).encode())
-        .collect(toList());
+        .map(old -> Objects.requireNonNull(heldKeys.get(old.number())))
+        .filter(held -> held.secrets() != null || !replaced.containsKey(held.generation().number()))
+        .forEach(held -> replaced.put(held.generation().number(), held));
+    return replaced.values().stream().map(HeldKeys::encode).collect(toList());
   }
 
   /** Returns the code with which this phone was enrolled, with the current network file. */

@@ -93,9 +93,9 @@ public record KeySchedule(List<KeyGeneration> generations) {
   /**
    * Returns the current generation and at most one next. Of several that have not started, only the
    * newest excludes every revoked holder. It takes the earliest start, since frequent revocations
-   * would otherwise postpone the switch for ever.
+   * would otherwise postpone the switch for ever. The replaced generation stays until {@code confirmedSeconds} has reached a published switch.
    */
-  KeySchedule removeExpired(long nowSeconds) {
+  KeySchedule removeExpired(long nowSeconds, long confirmedSeconds) {
     List<KeyGeneration> remaining = new ArrayList<>(getValidGenerations(nowSeconds, 0));
     if (remaining.size() > 2) {
       List<KeyGeneration> future = remaining.subList(1, remaining.size());
@@ -105,6 +105,12 @@ public record KeySchedule(List<KeyGeneration> generations) {
       // The secrets depend on the start, and a published number must keep its secrets.
       int number = newest.number() + (newest.isIssued() ? 1 : 0);
       remaining.add(new KeyGeneration(number, startSeconds));
+    }
+    int index = isEmpty() ? 0 : generations.indexOf(remaining.get(0));
+    if (index > 0
+        && remaining.get(0).isIssued()
+        && remaining.get(0).startSeconds() > confirmedSeconds) {
+      remaining.add(0, generations.get(index - 1));
     }
     return new KeySchedule(remaining);
   }

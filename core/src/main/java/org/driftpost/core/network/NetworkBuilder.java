@@ -37,7 +37,7 @@ public final class NetworkBuilder {
 
   private final byte[] signingKey;
   private final SortedMap<String, Double> settings = new TreeMap<>();
-  private final SortedSet<Integer> revokedCertificates = new TreeSet<>();
+  private final Set<Integer> revokedCertificates = new TreeSet<>();
   private final List<NetworkTable> textTables = new ArrayList<>();
   private @Nullable NetworkFile previous;
   private @Nullable MergedFile mergedFile;
@@ -302,7 +302,15 @@ public final class NetworkBuilder {
 
   /** Keeps the generation in use at {@code nowSeconds}, and merges the later ones into one. */
   public NetworkBuilder removeExpiredKeyGenerations(long nowSeconds) {
-    keySchedule = keySchedule.removeExpired(nowSeconds);
+    return removeExpiredKeyGenerations(nowSeconds, nowSeconds);
+  }
+
+  /**
+   * Also keeps the replaced generation if a published switch is after {@code confirmedSeconds}. The
+   * date may then be wrong, and no later file could restore the overlap.
+   */
+  public NetworkBuilder removeExpiredKeyGenerations(long nowSeconds, long confirmedSeconds) {
+    keySchedule = keySchedule.removeExpired(nowSeconds, confirmedSeconds);
     return this;
   }
 

@@ -58,6 +58,11 @@ public final class OperatorSecrets {
     List<KeyGeneration> generations = new ArrayList<>();
     for (KeyGeneration generation : schedule.addFirstGeneration().generations()) {
       SortedMap<Integer, byte[]> records = new TreeMap<>(generation.records());
+      // A phone with a key grant has no code of its holder, and may have missed a change of zones.
+      boolean mayOutdateGrants =
+          schedule.getNewestNumber() > 0
+              && (!outdatedNumbers.isEmpty()
+                  || records.keySet().stream().anyMatch(n -> n != KeyGeneration.CATCH_UP_HOLDER));
       records.put(
           KeyGeneration.CATCH_UP_HOLDER,
           KeyGeneration.sealRecord(deriveWorkerKeySet(generation).workerSecret(), catchUpSecrets));
@@ -68,9 +73,9 @@ public final class OperatorSecrets {
           records.remove(holder.number());
           continue;
         }
-        // Every code holds generation 0, so the file stays small until the first rotation. From
-        // then on a phone may have a granted holder, and with it no code.
-        if (schedule.getNewestNumber() > 0
+        // Every code holds generation 0, so the file stays small until the first rotation.
+        if (generation.number() > 0
+            || mayOutdateGrants
             || records.containsKey(holder.number())
             || codesLackKeys
             || outdatedNumbers.contains(holder.number())

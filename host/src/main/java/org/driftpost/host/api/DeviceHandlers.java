@@ -107,6 +107,7 @@ record DeviceHandlers(ApiHost host, Node node, Parameters parameters) {
 
   JsonNode getNetwork() {
     ObjectNode result = Json.createObject().put("file", node.getNetwork().encode());
+    result.put("confirmed_time", formatTime(node.getConfirmedSeconds()));
     NetworkFile missed = node.getMissedNetwork();
     return missed == null ? result : result.put("missed_file", missed.encode());
   }

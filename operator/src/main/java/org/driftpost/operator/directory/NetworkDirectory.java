@@ -77,11 +77,7 @@ public final class NetworkDirectory implements Closeable {
       OperatorNode.Opener opener,
       Consumer<String> noticeListener)
       throws IOException {
-    DirectoryLock acquired = DirectoryLock.tryAcquire(path);
-    if (acquired == null) {
-      throw new RefusedException(path + " is in use by another command");
-    }
-    lock = acquired;
+    lock = acquireLock(path);
     this.path = path;
     this.noticeListener = noticeListener;
     stateFile = new StateFile(path, null);
@@ -95,6 +91,14 @@ public final class NetworkDirectory implements Closeable {
       lock.close();
       throw e;
     }
+  }
+
+  public static DirectoryLock acquireLock(Path path) throws IOException {
+    DirectoryLock acquired = DirectoryLock.tryAcquire(path);
+    if (acquired == null) {
+      throw new RefusedException(path + " is in use by another command");
+    }
+    return acquired;
   }
 
   /** Plans a new network with new keys. {@code configurer} applies the operator's settings. */
@@ -292,6 +296,13 @@ public final class NetworkDirectory implements Closeable {
       noticeListener.accept(listProblems().get(0));
     }
     OperatorState own = mayMerge && (dryRun || !unconfirmed) ? state : getCurrentState();
+    if (!node.isClockTrusted()) {
+      throw new RefusedException(
+          "clock_untrusted",
+          ("this computer's date, %s, is before the time that your node has seen; correct it, or"
+                  + " confirm it with 'driftpost clock set --data-dir %s'")
+              .formatted(node.readTime(), path.resolve(NODE_NAME)));
+    }
     own = own.needsUpgrade() ? own.withOffice(findOffice()) : own;
     StateMerger merger = unmergedFile == null ? null : new StateMerger(own, unmergedFile);
     OperatorState previous = merger == null ? own : merger.base;
@@ -299,6 +310,7 @@ public final class NetworkDirectory implements Closeable {
         previous,
         previous.equals(own) ? readEditionNeededSeconds() : previous.readEditionNeededSeconds(),
         node.readTime(),
+        node.readConfirmedTime(),
         merger,
         state.needsUpgrade());
   }

@@ -48,6 +48,7 @@ public final class NetworkUpdate {
 
   private final Iterator<Integer> holderNumbers;
   private final Instant now;
+  private final Instant confirmedTime;
   private OperatorState state;
 
   /** The previous entry of each relay that is not new, by its new name. */
@@ -70,11 +71,15 @@ public final class NetworkUpdate {
   /** The state of another copy with the same rows, whose zones apply without planning. */
   private @Nullable OperatorState zoneSource;
 
-  /** {@code now} is the time of the operator's node, which {@code clock set} may have corrected. */
+  /**
+   * {@code now} is the time of the operator's node, which {@code clock set} may have corrected, and
+   * {@code confirmedTime} the part of it that its uptime confirms.
+   */
   NetworkUpdate(
       OperatorState previous,
       Map<Integer, Long> editionNeededSeconds,
       Instant now,
+      Instant confirmedTime,
       @Nullable StateMerger merger,
       boolean upgrade)
       throws IOException {
@@ -82,6 +87,7 @@ public final class NetworkUpdate {
     revocations = new ArrayList<>(previous.readRevocations());
     updateIds = previous.readUpdateIds();
     this.now = now;
+    this.confirmedTime = confirmedTime;
     this.previous = previous;
     this.merger = merger;
     mapChanged = upgrade;
@@ -218,6 +224,7 @@ public final class NetworkUpdate {
     if (!offices.isEmpty()) {
       officeRevoked = true;
       offices.forEach(old -> builder.putOffice(new OfficeEntry(old.name(), old.publicKey(), true)));
+      addRevocation(Revocation.create(KeyHolder.Kind.COURIER, name));
       return offices.get(0).name();
     }
     if (previous.findHub(name).isPresent()) {
@@ -226,6 +233,7 @@ public final class NetworkUpdate {
       previous.network().getGatewayKeys().hubs().stream()
           .filter(hub -> RelayRow.isSameName(hub.name(), name))
           .forEach(hub -> builder.revokeCertificate(hub.holderNumber()));
+      addRevocation(Revocation.create(KeyHolder.Kind.COURIER, name));
       return name;
     }
     codeRevoked = true;
@@ -328,7 +336,7 @@ public final class NetworkUpdate {
       String names = NameList.formatNames(villages.stream().map(RelayEntry::name).toList());
       throw new RefusedException(
           villages.isEmpty()
-              ? "the network has no village or courier called '"
+              ? "the network has no village or courier, and no valid hub or office, called '"
                   + zoneText
                   + "'; 'network update --rotate-key' excludes the phones of a removed one"
               : "zone " + zoneText + " has several villages (" + names + "); name those to revoke");
@@ -390,7 +398,8 @@ public final class NetworkUpdate {
     misplacedNames.forEach(
         name -> state = state.withRelay(state.getRelay(name).withProvision(Provision.NONE)));
     addKeyHolders();
-    state = state.withNetwork(builder.removeExpiredKeyGenerations(now.getEpochSecond()).build());
+    builder.removeExpiredKeyGenerations(now.getEpochSecond(), confirmedTime.getEpochSecond());
+    state = state.withNetwork(builder.build());
     state =
         StateSnapshot.attachSnapshot(
             state.mapRelays(this::recordRetiredZone),

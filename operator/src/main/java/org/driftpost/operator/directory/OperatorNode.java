@@ -54,6 +54,16 @@ public interface OperatorNode extends Closeable {
     return Instant.parse(execute(Route.GET_STATUS).path("time").asText());
   }
 
+  /** Returns the time that the node's uptime confirms. A daemon of release 0.5.0 omits it. */
+  default Instant readConfirmedTime() throws IOException {
+    JsonNode time = execute(Route.GET_NETWORK).get("confirmed_time");
+    return time == null ? readTime() : Instant.parse(time.asText());
+  }
+
+  default boolean isClockTrusted() throws IOException {
+    return execute(Route.GET_STATUS).path("clock_trusted").asBoolean(true);
+  }
+
   default Set<String> listContactNames() throws IOException {
     return new HashSet<>(execute(Route.LIST_CONTACTS).findValuesAsText("name"));
   }

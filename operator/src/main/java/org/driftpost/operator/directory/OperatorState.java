@@ -54,6 +54,10 @@ public record OperatorState(
     return Files.exists(directory.resolve(StateFile.NAME));
   }
 
+  public static boolean isEncryptedIn(Path directory) throws IOException {
+    return new StateFile(directory, null).isEncrypted();
+  }
+
   public static void checkExists(Path directory) {
     if (!existsIn(directory)) {
       throw new RefusedException(

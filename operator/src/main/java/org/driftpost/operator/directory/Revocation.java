@@ -10,6 +10,7 @@ import org.driftpost.core.network.KeyHolder;
  * old copy did not know.
  *
  * @param id random, since two copies can each revoke the same holder number
+ * @param kind COURIER also for a hub or an office, since the three share one namespace
  * @param villageHolders the numbers of a village's revoked codes whose phones may get a key grant
  */
 record Revocation(int id, KeyHolder.Kind kind, String name, List<Integer> villageHolders) {

@@ -72,12 +72,19 @@ final class StateFile {
     file = directory.resolve(NAME);
   }
 
+  private JsonNode readTree() throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return JsonFiles.readTree(input, VERSION, file.toString());
+    }
+  }
+
+  boolean isEncrypted() throws IOException {
+    return readTree().has("sealed");
+  }
+
   OperatorState readState(SecretSource secretSource) throws IOException {
     String source = file.toString();
-    JsonNode tree;
-    try (InputStream input = Files.newInputStream(file)) {
-      tree = JsonFiles.readTree(input, VERSION, source);
-    }
+    JsonNode tree = readTree();
     if (tree.has("sealed")) {
       secret = secretSource.getSecret();
       byte[] sealed = JsonFiles.toRecord(tree, SealedContent.class, source).sealed();

@@ -1,5 +1,8 @@
 package org.driftpost.operator.directory;
 
+import org.driftpost.core.network.OfficeKeys.OfficeEntry;
+import org.driftpost.core.network.GatewayKeys.HubEntry;
+import org.driftpost.core.network.NetworkBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -137,6 +140,7 @@ final class StateMerger {
     }
     dropped.removeAll(result.collectHolderNumbers());
     dropped.stream().filter(number -> number >= 0).forEach(update.getBuilder()::revokeCertificate);
+    revokeNamedDevices(sides, update.getBuilder());
     Side mergedSide = sides.get(merged.equals(own) ? 0 : 1);
     Map<String, String> newNames = NetworkUpdate.collectNewNames(mergedSide.entries);
     mergedSide.newRevocations.forEach(each -> update.addRevocation(each.renameVillage(newNames)));
@@ -146,10 +150,48 @@ final class StateMerger {
   private static Side createSide(OperatorState state, OperatorState opposite, OperatorState next)
       throws IOException {
     List<Integer> knownIds = opposite.readRevocations().stream().map(Revocation::id).toList();
+    // A copy records only a village's last revocation. If it has revoked the replacement, it has
+    // known the earlier one.
+    Predicate<Revocation> isSuperseded =
+        each ->
+            each.kind() == Kind.VILLAGE
+                && state
+                    .findRelay(each.name())
+                    .filter(village -> opposite.network().isRevoked(village.villageHolder()))
+                    .isPresent();
     return new Side(
         state,
-        state.readRevocations().stream().filter(each -> !knownIds.contains(each.id())).toList(),
+        state.readRevocations().stream()
+            .filter(each -> !knownIds.contains(each.id()) && !isSuperseded.test(each))
+            .toList(),
         RowMatcher.matchVillages(state, next));
+  }
+
+  /** Revokes the hubs and offices of a revoked name that no eligible copy lists. */
+  private void revokeNamedDevices(List<Side> sides, NetworkBuilder builder) {
+    Function<String, Stream<NetworkFile>> listEligibleFiles =
+        name ->
+            listEligibleSides(sides, side -> side.hasRevoked(Kind.COURIER, name))
+                .map(side -> side.state.network());
+    for (Side side : sides) {
+      for (HubEntry hub : side.state.network().getGatewayKeys().hubs()) {
+        if (listEligibleFiles.apply(hub.name()).noneMatch(file -> listsHub(file, hub))) {
+          builder.revokeCertificate(hub.holderNumber());
+        }
+      }
+      for (OfficeEntry office : side.state.network().getOfficeKeys().offices()) {
+        if (listEligibleFiles
+            .apply(office.name())
+            .allMatch(file -> file.getOfficeKeys().find(office.publicKey()) == null)) {
+          builder.putOffice(new OfficeEntry(office.name(), office.publicKey(), true));
+        }
+      }
+    }
+  }
+
+  private static boolean listsHub(NetworkFile file, HubEntry hub) {
+    return file.getGatewayKeys().hubs().stream()
+        .anyMatch(each -> each.holderNumber() == hub.holderNumber());
   }
 
   private RelayEntry mergeVillage(RelayEntry relay, List<Side> sides) {
@@ -222,15 +264,19 @@ final class StateMerger {
                 holder -> holder.kind() != Kind.RELAY && !base.network().isRevoked(holder.number()))
             .map(holder -> holder.number())
             .anyMatch(Predicate.not(next.collectHolderNumbers()::contains));
-    for (KeyGeneration generation : merged.network().getKeySchedule().generations()) {
+    for (KeyGeneration generation :
+        merged.network().getKeySchedule().getValidGenerations(now.getEpochSecond(), 0)) {
       long startSeconds = generation.startSeconds();
       if (generation.number() > 0
           && baseSchedule.generations().stream().noneMatch(each -> isSame(each, generation))
-          && (excludesPhone || startSeconds > baseStartSeconds)) {
+          && (excludesPhone || startSeconds >= baseStartSeconds)) {
         return Duration.ofSeconds(Math.max(0, startSeconds - now.getEpochSecond()));
       }
     }
-    return excludesPhone ? NetworkUpdate.DEFAULT_OVERLAP : null;
+    // A relay of release 0.5.0 uses the highest number that it has had.
+    boolean hasHigherNumber =
+        merged.network().getKeySchedule().getNewestNumber() > baseSchedule.getNewestNumber();
+    return excludesPhone || hasHigherNumber ? NetworkUpdate.DEFAULT_OVERLAP : null;
   }
 
   private static boolean isSame(KeyGeneration first, KeyGeneration second) {
@@ -273,6 +319,15 @@ final class StateMerger {
     copy.couriers().stream()
         .filter(courier -> isLost.test(courier.holderNumber()))
         .forEach(courier -> holders.add("the code of " + courier.name()));
+    copy.network().getGatewayKeys().hubs().stream()
+        .filter(hub -> !listsHub(next.network(), hub))
+        .forEach(hub -> holders.add("the hub " + hub.name()));
+    for (OfficeEntry office : copy.network().getOfficeKeys().offices()) {
+      OfficeEntry nextOffice = next.network().getOfficeKeys().find(office.publicKey());
+      if (!office.isRevoked() && (nextOffice == null || nextOffice.isRevoked())) {
+        holders.add("the office " + office.name());
+      }
+    }
     return holders.stream()
         .map(holder -> holder + " in file " + copy.network().getSerialNumber() + " is revoked");
   }

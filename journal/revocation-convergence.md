@@ -1,0 +1,11 @@
+# One list for every revocation
+
+Phones return a file to a restored directory only if it has a revocation that the installed file lacks, and they compare one sum. Offices ([AD1](bugs/AD1.md)) and rotations ([NW2](bugs/NW2.md)) were not in that sum.
+
+| Option | Result |
+|---|---|
+| Extend the sum on the phone | A phone with 0.5.0 never recognizes the new sum, and downloads the same file at every encounter |
+| A phone refuses a file that lacks a revocation | The network splits until the merge, and the missed file no longer travels through updated phones |
+| **The operator lists a derived number for each** | Works through phones with 0.5.0; 5 bytes each |
+
+`RevocationConvergenceTest` runs two copies of the directory against real nodes, and merges only what phones return. With the phones' side of AD1, AD7, TR3 and TR7 already fixed, 6 of its 20 seeds still failed: one by [AD3](bugs/AD3.md), and five by the unknown [NW3](bugs/NW3.md).
