@@ -15,6 +15,7 @@ import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 
 class OfficeTest extends OfficeFixture {
@@ -216,6 +217,24 @@ class OfficeTest extends OfficeFixture {
   }
 
   @Test
+  void restoredOfficeSendsNoBindOfItsBackupBeforeItsSync() {
+    TestEndpoint asha = hire("Asha", "Red", "");
+    settle();
+    hire("Bina", "Red", "");
+    hire("Chet", "", "asha");
+    endpoints.subList(3, 5).forEach(phone -> TestEndpoint.exchangeDirectly(north, phone));
+    north.eraseEnvelopes();
+    restore(north, north.storage.copy());
+
+    settle();
+    assertThat(describeContacts(asha)).containsExactly("All", "North", "Red");
+
+    north.getMessenger().getOffice().finishSync();
+    settle();
+    assertThat(describeContacts(asha)).containsExactly("All", "Bina", "Chet", "North", "Red");
+  }
+
+  @Test
   void colleagueCannotHoldTheOffice() {
     TestEndpoint asha = hire("Asha", "Red", "");
     TestEndpoint bina = hire("Bina", "Red", "");
@@ -262,13 +281,18 @@ class OfficeTest extends OfficeFixture {
 
   @Test
   void onePhoneCannotTakeTwoRows() {
-    TestEndpoint asha = hire("Asha", "Red", "");
+    TestEndpoint asha = createPhone();
+    MemoryStorage beforeCard = asha.storage.copy();
+    putRows(north, createRow("Asha", "Red", ""));
+    scanCard(asha, north, "asha");
     TestEndpoint chet = hire("Chet", "Blue", "");
     putRows(north, createRow("Bina", "Blue", ""));
     settle();
 
     assertThatThrownBy(() -> scanCard(asha, north, "bina")).hasMessageContaining("another worker");
     asha.getMessenger().removeContact("North");
+    assertRefused("card_other_worker", () -> scanCard(asha, north, "bina"));
+    restore(asha, beforeCard);
     scanCard(asha, north, "bina");
     settle();
     chet.getMessenger()
