@@ -8,4 +8,4 @@ Phones return a file to a restored directory only if it has a revocation that th
 | A phone refuses a file that lacks a revocation | The network splits until the merge, and the missed file no longer travels through updated phones |
 | **The operator lists a derived number for each** | Works through phones with 0.5.0; 5 bytes each |
 
-`RevocationConvergenceTest` runs two copies of the directory against real nodes, and merges only what phones return. With the phones' side of AD1, AD7, TR3 and TR7 already fixed, 6 of its 20 seeds still failed: one by [AD3](bugs/AD3.md), and five by the unknown [NW3](bugs/NW3.md).
+`RevocationConvergenceTest` runs two copies of the directory against real nodes, and merges only what phones return. With the phones' side of AD1, AD7, TR3 and TR7 already fixed, 6 of its 20 seeds still failed: one by [AD3](bugs/AD3.md). The other five led to [NW3](bugs/NW3.md), and passed with its fix and those of the merge. Release 0.5.0 fails 12 of the 20.

@@ -1,6 +1,5 @@
 package org.driftpost.cli.operator;
 
-import org.driftpost.host.storage.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.concurrent.Callable;
 import org.driftpost.cli.node.EncryptionOptions;
 import org.driftpost.cli.node.SecretOptions;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.OperatorState;

@@ -1,6 +1,5 @@
 package org.driftpost.cli.operator;
 
-import org.driftpost.operator.directory.Courier;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.driftpost.cli.node.Converters;
 import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.operator.directory.Courier;
 import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.NetworkUpdate;
 import org.driftpost.operator.directory.OperatorState;
@@ -131,7 +131,8 @@ final class NetworkEnrollCommand extends OperatorSupport implements Callable<Int
 
   private void writeCourierCode(NetworkDirectory directory, String name, Path file)
       throws IOException {
-    boolean wasGateway = directory.getState().findCourier(name).filter(Courier::gateway).isPresent();
+    boolean wasGateway =
+        directory.getState().findCourier(name).filter(Courier::gateway).isPresent();
     boolean isGateway = gateway == null ? wasGateway : gateway;
     writeNewCode(
         directory,

@@ -121,7 +121,10 @@ public final class RelayCommand extends OperatorSupport {
           boolean rotateKeys)
       throws IOException {
     if (signer.signUpdate(rotateKeys, update -> names.forEach(update::revokeRelay))) {
-      printLine("Revoked " + String.join("; ", names) + ". That ends the relay; its village keeps its code.");
+      printLine(
+          "Revoked "
+              + String.join("; ", names)
+              + ". That ends the relay; its village keeps its code.");
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.driftpost.cli.operator;
 
-import org.driftpost.host.storage.DirectoryLock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.operator.TestOperator.ROWS;
 import static org.driftpost.cli.operator.TestOperator.assertRefused;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.PrivateFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,7 +70,8 @@ class InterruptedCommandTest {
 
   @Test
   @SuppressWarnings("try") // The lock only has to be held.
-  void creationWritesNothingWhileAnotherHasTheDirectory(@TempDir Path otherRoot) throws IOException {
+  void creationWritesNothingWhileAnotherHasTheDirectory(@TempDir Path otherRoot)
+      throws IOException {
     TestOperator other = new TestOperator(otherRoot);
     PrivateFiles.createDirectory(other.getDirectory());
 

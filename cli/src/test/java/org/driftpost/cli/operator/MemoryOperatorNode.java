@@ -19,7 +19,10 @@ record MemoryOperatorNode(TestDevice device) implements OperatorNode, OperatorNo
   public JsonNode execute(Route route, ObjectNode parameters) {
     ObjectNode result = createObject();
     switch (route) {
-      case GET_STATUS -> result.put("time", "" + Instant.ofEpochMilli(device.clock.getWallMillis())).put("clock_trusted", device.node.getStatus().clockTrusted());
+      case GET_STATUS ->
+          result
+              .put("time", "" + Instant.ofEpochMilli(device.clock.getWallMillis()))
+              .put("clock_trusted", device.node.getStatus().clockTrusted());
       case GET_NETWORK -> {
         result.put("confirmed_time", "" + Instant.ofEpochSecond(device.node.getConfirmedSeconds()));
         result.put("file", device.node.getNetwork().encode());

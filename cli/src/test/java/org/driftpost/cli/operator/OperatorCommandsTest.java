@@ -228,8 +228,10 @@ class OperatorCommandsTest {
       assertThat(operator.tryRun("network", "revoke", "Ford").out()).contains(switchLine);
     }
     assertThat(operator.readNetwork().getKeySchedule().generations()).hasSize(2);
-    // Each of the 7 later updates adds a revoked number, its rotation's number, and its ID in the history.
-    assertThat(operator.readNetwork().getEncodedLength()).isLessThan(firstLength + 8 * 10 + 7 * (5 + 12));
+    // Each of the 7 later updates adds a revoked number, its rotation's number, and its ID in the
+    // history.
+    assertThat(operator.readNetwork().getEncodedLength())
+        .isLessThan(firstLength + 8 * 10 + 7 * (5 + 12));
   }
 
   @Test

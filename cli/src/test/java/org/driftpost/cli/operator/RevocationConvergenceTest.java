@@ -150,10 +150,11 @@ class RevocationConvergenceTest {
 
   private void runSteps(int count) throws IOException {
     for (int step = 0; step < count; step++) {
-      network.clock.advanceSeconds(random.nextInt(3) * random.nextInt(2 * DAY_SECONDS));
+      network.clock.advanceSeconds((long) random.nextInt(3) * random.nextInt(2 * DAY_SECONDS));
       int choice = random.nextInt(8);
       if (choice == 0) {
-        publish("setting", update -> update.getBuilder().set(Setting.MAX_RESENDS, random.nextInt(5)));
+        publish(
+            "setting", update -> update.getBuilder().set(Setting.MAX_RESENDS, random.nextInt(5)));
       } else if (choice == 1) {
         int workerCount = 155 - directory.getState().getRelay("Mill").row().workers();
         publish("Mill has " + workerCount, update -> update.replaceRows(createRows(workerCount)));
@@ -230,7 +231,8 @@ class RevocationConvergenceTest {
         publish("add " + name, update -> update.putHub(name, "hub.example", 1));
         int number = directory.getState().findHub(name).get().holderNumber();
         holder.isAuthorizedIn =
-            file -> file.getGatewayKeys().hubs().stream().anyMatch(hub -> hub.holderNumber() == number);
+            file ->
+                file.getGatewayKeys().hubs().stream().anyMatch(hub -> hub.holderNumber() == number);
       }
       case OFFICE -> {
         byte[] key = network.random.nextBytes(32);
@@ -294,9 +296,14 @@ class RevocationConvergenceTest {
   /** Checks each valid holder, and the revoked ones that {@code mustBeExcluded}. */
   private void checkHolders(Predicate<Holder> mustBeExcluded) {
     for (Holder holder : holders) {
-      String description = "%s %s, no. %d, after %s".formatted(holder.kind, holder.name, holders.indexOf(holder), history);
+      String description =
+          "%s %s, no. %d, after %s"
+              .formatted(holder.kind, holder.name, holders.indexOf(holder), history);
       if (holder.phone == null) {
-        assertThat(phones.stream().map(phone -> holder.isAuthorizedIn.test(phone.node.getNetwork())).distinct())
+        assertThat(
+                phones.stream()
+                    .map(phone -> holder.isAuthorizedIn.test(phone.node.getNetwork()))
+                    .distinct())
             .as(description)
             .containsExactly(!holder.isRevoked);
         continue;
@@ -306,7 +313,9 @@ class RevocationConvergenceTest {
           .isEqualTo(holder.isRevoked ? State.REVOKED : State.ENROLLED);
       if (!holder.isRevoked || mustBeExcluded.test(holder)) {
         String village = holder.kind == Kind.VILLAGE ? holder.name : "Mill";
-        assertThat(receivesThroughRelay(holder.phone, village)).as(description).isEqualTo(!holder.isRevoked);
+        assertThat(receivesThroughRelay(holder.phone, village))
+            .as(description)
+            .isEqualTo(!holder.isRevoked);
       }
     }
   }
@@ -370,7 +379,12 @@ class RevocationConvergenceTest {
   private TestDevice createDevice(OperatorState state, Role role, String village) {
     TestDevice device =
         new TestDevice(
-            state.network(), role, 8_000_000, network.clock, network.random.nextLong(), NodeListener.NONE);
+            state.network(),
+            role,
+            8_000_000,
+            network.clock,
+            network.random.nextLong(),
+            NodeListener.NONE);
     moveTo(state, device, village);
     return device;
   }

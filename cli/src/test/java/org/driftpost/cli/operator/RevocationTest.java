@@ -1,13 +1,7 @@
 package org.driftpost.cli.operator;
 
-import org.driftpost.operator.directory.OperatorState;
-import org.driftpost.operator.directory.NetworkDirectory;
-import org.driftpost.host.storage.SecretSource;
-import org.driftpost.core.testing.TestNetwork;
-import org.driftpost.core.testing.TestDevice;
-import org.driftpost.core.network.KeySchedule;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.driftpost.cli.operator.TestOperator.ROWS;
 import static org.driftpost.cli.operator.TestOperator.assertRefused;
 import static org.driftpost.cli.operator.TestOperator.readEnrollment;
@@ -18,8 +12,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestNetwork;
 import org.driftpost.daemon.Daemon;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.OperatorState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -95,7 +95,10 @@ class RevocationTest {
 
     try (NetworkDirectory directory =
         new NetworkDirectory(
-            operator.getDirectory(), SecretSource.NONE, new MemoryOperatorNode(device), line -> {})) {
+            operator.getDirectory(),
+            SecretSource.NONE,
+            new MemoryOperatorNode(device),
+            line -> {})) {
       directory.synchronize(false);
       assertThatThrownBy(() -> directory.startUpdate(false)).hasMessageContaining("clock set");
     }

@@ -93,7 +93,8 @@ public record KeySchedule(List<KeyGeneration> generations) {
   /**
    * Returns the current generation and at most one next. Of several that have not started, only the
    * newest excludes every revoked holder. It takes the earliest start, since frequent revocations
-   * would otherwise postpone the switch for ever. The replaced generation stays until {@code confirmedSeconds} has reached a published switch.
+   * would otherwise postpone the switch for ever. The replaced generation stays until {@code
+   * confirmedSeconds} has reached a published switch.
    */
   KeySchedule removeExpired(long nowSeconds, long confirmedSeconds) {
     List<KeyGeneration> remaining = new ArrayList<>(getValidGenerations(nowSeconds, 0));

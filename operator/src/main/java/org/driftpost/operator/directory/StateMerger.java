@@ -1,8 +1,5 @@
 package org.driftpost.operator.directory;
 
-import org.driftpost.core.network.OfficeKeys.OfficeEntry;
-import org.driftpost.core.network.GatewayKeys.HubEntry;
-import org.driftpost.core.network.NetworkBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,10 +13,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.GatewayKeys.HubEntry;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder.Kind;
 import org.driftpost.core.network.KeySchedule;
+import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.OfficeKeys.OfficeEntry;
 import org.driftpost.core.network.Setting;
 import org.driftpost.operator.directory.RelayEntry.Provision;
 import org.driftpost.operator.plan.RelayRow;
