@@ -53,7 +53,7 @@ class MessageSpaceTest {
     Messenger messenger = office.node.getMessenger();
     int listedCount = messenger.listInbox(null, 1000).size();
 
-    assertThat(listedCount).isBetween(500, 999);
+    assertThat(listedCount).isBetween(300, 999);
     assertThat(messenger.getInboxStatus().usedShare()).isGreaterThan(0.95);
     assertThat(messenger.getOutboxUsedShare()).isGreaterThan(0.9);
     assertThat(office.receiveTexts()).hasSize(listedCount);

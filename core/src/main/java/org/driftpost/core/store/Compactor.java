@@ -53,6 +53,8 @@ final class Compactor {
       }
       if (reserve.getSizeBytes() > 0) {
         reserve.delete();
+      } else if (segments.parity.getExcessBytes() > 0) {
+        segments.parity.freeJournals();
       } else {
         compactSegment(selectSegment());
       }
@@ -97,6 +99,12 @@ final class Compactor {
     }
     isDiskFull = !reserve.growTo(getReserveBytes());
     return !isDiskFull;
+  }
+
+  /** Returns whether the parity's journals can grow, and leave the space for a compaction. */
+  boolean hasSpaceForJournals() {
+    return !isDiskFull()
+        && (segments.parity.getExcessBytes() == 0 || hasSpace(budget.commitReserveBytes, 0));
   }
 
   /** Returns the result of the latest probe. */
@@ -144,6 +152,8 @@ final class Compactor {
       if (isDiskFull) {
         return;
       }
+    } else {
+      unprobedLimitBytes = 0;
     }
     long targetBytes = budget.getCompactedDiskBytes(index.getChargedBytes());
     for (int i = 0; i < MAX_SEGMENTS_PER_COMMIT && segments.getDiskBytes() > targetBytes; i++) {
@@ -193,6 +203,7 @@ final class Compactor {
     }
     return segments.getDiskBytes()
             + reserve.getSizeBytes()
+            + segments.parity.getExcessBytes()
             + commitBytes
             + copyBytes
             + budget.overheadReserveBytes

@@ -1,5 +1,6 @@
 package org.driftpost.core.store;
 
+import java.util.BitSet;
 import static org.driftpost.core.store.EntryFormat.COUNT_BYTES;
 import static org.driftpost.core.store.EntryFormat.LENGTH_BYTES;
 import static org.driftpost.core.store.EntryFormat.TAG_BYTES;
@@ -49,6 +50,27 @@ final class EntryScanner {
       scanner.start += length;
     }
     return Math.min(scanner.start, end);
+  }
+
+  /** Returns the offsets of the bytes that are part of no valid entry. It corrects none. */
+  static BitSet findDamagedBytes(Segment segment, byte[] bytes) {
+    BitSet damage = new BitSet(0);
+    EntryScanner scanner = new EntryScanner(segment, bytes, 0);
+    int validEnd = 0;
+    while (scanner.moveToNext()) {
+      damage.set(validEnd, scanner.start);
+      validEnd = scanner.end;
+    }
+    damage.set(validEnd, segment.sizeBytes);
+    return damage;
+  }
+
+  /** Returns whether the region consists of valid entries. */
+  static boolean isValid(RunDecoder.Region region) {
+    int end = region.offset() + region.bytes().length;
+    byte[] bytes = new byte[region.segment().sizeBytes];
+    System.arraycopy(region.bytes(), 0, bytes, region.offset(), region.bytes().length);
+    return findDamage(region.segment(), bytes, region.offset(), end) == end;
   }
 
   /** Moves to the next valid entry, and returns false at the end of the segment. */

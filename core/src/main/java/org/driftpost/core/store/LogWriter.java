@@ -65,6 +65,10 @@ final class LogWriter {
   /** Whether the buffer, which starts after a marker, has a protected entry. */
   private boolean needsDigest;
 
+  /** Whether losing the buffer's bytes would be a rollback. */
+  private boolean needsJournal;
+
+  private byte[] seal = NO_BYTES;
   private byte[] buffer = NO_BYTES;
   private int bufferedBytes;
   private int entryStart;
@@ -148,6 +152,7 @@ final class LogWriter {
 
   void startSegment(long capacityBytes) throws IOException {
     writeMarker(EntryFormat.END, 0);
+    needsJournal = true;
     flushBuffer();
     storage.getAlarmSpace().releasePreallocation(head.name);
     syncHead();
@@ -190,6 +195,7 @@ final class LogWriter {
    */
   private void writeSeal(int tag, int segmentCount) throws IOException {
     writeMarker(tag, segmentCount);
+    seal = Arrays.copyOf(buffer, bufferedBytes);
     try {
       flushBuffer();
     } catch (IOException e) {
@@ -256,6 +262,7 @@ final class LogWriter {
       head.protectedEntryCount++;
       needsSeal = true;
       needsDigest = true;
+      needsJournal = true;
     }
     beginEntry(isProtected ? kind | EntryFormat.FLAG : kind, length);
     writeField(ID_BYTES, id);
@@ -298,10 +305,22 @@ final class LogWriter {
     } catch (IOException e) {
       retryAppend(e);
     }
-    segments.parity.addBytes(head.sizeBytes, buffer, bufferedBytes);
+    segments.parity.addBytes(head, head.sizeBytes, buffer, bufferedBytes);
+    if (needsJournal && purpose != Purpose.COMPACTION) {
+      addToJournal();
+    }
+    needsJournal = false;
     head.sizeBytes += bufferedBytes;
     head.unsyncedBytes += bufferedBytes;
     bufferedBytes = 0;
+  }
+
+  /** The seal before the buffer becomes durable with it, and its loss would look like a torn write. */
+  private void addToJournal() {
+    int sealBytes = head.unsyncedBytes;
+    byte[] bytes = Arrays.copyOf(seal, sealBytes + bufferedBytes);
+    System.arraycopy(buffer, 0, bytes, sealBytes, bufferedBytes);
+    segments.parity.addToJournal(head.toPosition(head.sizeBytes - sealBytes), bytes);
   }
 
   /** The disk may be full. Unlike a second sync, a second append cannot hide lost pages. */

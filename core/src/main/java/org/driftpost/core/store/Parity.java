@@ -1,48 +1,46 @@
 package org.driftpost.core.store;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.zip.CRC32;
+import java.util.Map;
 import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.ParityColumns.Layout;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The XOR of all bytes of the log, by their file offset modulo a width that exceeds a disk block. A
- * checkpoint stores it in a file, and can restore one run of bad bytes among those that it covers.
- * See journal/log-parity.md.
+ * The log's redundancy, in one file for each {@link Layout}. Each has a checkpoint of the XOR of all
+ * bytes, and then a journal with a copy of each later commit of other records than envelopes. One
+ * file restores a run of bad bytes, and both together restore two. See journal/log-parity.md.
  */
 final class Parity {
-  /** The bytes of a checkpoint besides its columns: a position, a sequence and a checksum. */
-  static final int CHECKPOINT_OVERHEAD_BYTES = 2 * Long.BYTES + EntryFormat.CHECKSUM_BYTES;
-
   private static final long NONE = -1;
-
-  /** It covers the log before {@code endPosition}, without the segment {@code omittedSequence}. */
-  private record Checkpoint(String name, long endPosition, long omittedSequence, byte[] columns) {
-    int getCoveredBytes(Segment segment) {
-      long precedingBytes = Math.max(0, endPosition - segment.toPosition(0));
-      return segment.sequence == omittedSequence
-          ? 0
-          : (int) Math.min(segment.sizeBytes, precedingBytes);
-    }
-  }
 
   private final SegmentTable segments;
   private final Storage storage;
-  private final byte[] columns;
-  private String namePrefix = "";
+  private final List<ParityColumns> allColumns = new ArrayList<>(2);
 
-  /** The files that exist. The first holds the checkpoint that is certainly durable. */
-  private final List<String> storedNames = new ArrayList<>(2);
+  /** The files that exist, and their sizes. */
+  private final Map<String, Long> sizesByName = new LinkedHashMap<>(4);
 
-  /** The checkpoints that {@link #repairSegment} has yet to try. */
-  private final List<Checkpoint> loaded = new ArrayList<>(0);
+  /** The files with the checkpoint that is certainly durable. */
+  private final List<String> currentNames = new ArrayList<>(2);
+
+  /** Null outside a recovery. */
+  private @Nullable ParityRepair repair;
 
   /** The end of the stored checkpoint, or {@link #NONE} if the next commit must replace it. */
   private long checkpointEnd = NONE;
+
+  /** Where the journals ended when the log was opened. */
+  private long journalEnd;
+
+  /** The size of each journal, with the copies that it has yet to get. */
+  private long journalBytes;
+
+  private @Nullable ByteArrayOutputStream pendingCopies;
 
   /** Whether the log has had a record that {@link RecordType#needsParity}. */
   private boolean isRequired;
@@ -50,90 +48,117 @@ final class Parity {
   Parity(SegmentTable segments) {
     this.segments = segments;
     storage = segments.storage;
-    columns = new byte[segments.budget.parityWidthBytes];
+    for (Layout layout : Layout.values()) {
+      int width = layout.getWidth(segments.budget.parityWidthBytes);
+      allColumns.add(new ParityColumns(layout, new byte[width]));
+    }
   }
 
-  /** Reads the stored checkpoints, before recovery changes any file. */
+  /** Reads the stored files, before recovery changes any. */
   void loadCheckpoints() throws IOException {
-    namePrefix = String.format("parity-%08x-", segments.getHead().salt);
-    storedNames.addAll(storage.listFiles());
-    storedNames.retainAll(Arrays.asList(getFileName(0), getFileName(1)));
-    for (String name : storedNames) {
-      byte[] file = SegmentRewriter.readFile(storage, name);
-      if (file.length > CHECKPOINT_OVERHEAD_BYTES
-          && EntryFormat.hasValidChecksum(new CRC32(), file, 0, file.length, 0)) {
-        ByteBuffer input = ByteBuffer.wrap(file);
-        byte[] stored =
-            Arrays.copyOfRange(file, 2 * Long.BYTES, file.length - EntryFormat.CHECKSUM_BYTES);
-        loaded.add(new Checkpoint(name, input.getLong(), input.getLong(), stored));
+    List<String> names = storage.listFiles();
+    List<ParityFile> files = new ArrayList<>();
+    for (Layout layout : Layout.values()) {
+      for (int generation = 0; generation < 2; generation++) {
+        String name = layout.getFileName(segments.getHead().salt, generation);
+        if (names.contains(name)) {
+          byte[] content = SegmentRewriter.readFile(storage, name);
+          sizesByName.put(name, (long) content.length);
+          ParityFile file = ParityFile.decode(name, layout, content);
+          if (file != null) {
+            files.add(file);
+          }
+        }
       }
     }
-    loaded.sort(Comparator.comparingLong(Checkpoint::endPosition));
-    if (!loaded.isEmpty()) {
-      Checkpoint oldest = loaded.get(0);
-      storedNames.sort(Comparator.comparing(name -> !name.equals(oldest.name)));
-      checkpointEnd = storedNames.size() == 1 ? oldest.endPosition : NONE;
+    repair = new ParityRepair(segments, files);
+    selectCurrentFiles(files);
+  }
+
+  /** Takes each layout's oldest checkpoint, and continues their journals if all is in order. */
+  private void selectCurrentFiles(List<ParityFile> files) {
+    for (Layout layout : Layout.values()) {
+      files.stream()
+          .filter(file -> file.columns().layout == layout)
+          .reduce((first, second) -> second.endPosition() < first.endPosition() ? second : first)
+          .ifPresent(file -> currentNames.add(file.name()));
+    }
+    if (currentNames.size() == allColumns.size() && sizesByName.size() == currentNames.size()) {
+      ParityFile first = files.get(0);
+      if (files.stream()
+          .allMatch(
+              file ->
+                  file.isIntact()
+                      && file.hasSameCoverage(first)
+                      && file.getJournalEnd() == first.getJournalEnd())) {
+        checkpointEnd = first.endPosition();
+        journalEnd = first.getJournalEnd();
+        first
+            .journal()
+            .forEach(copy -> journalBytes += copy.bytes().length + ParityFile.COPY_OVERHEAD_BYTES);
+      }
     }
   }
 
-  /**
-   * Corrects {@code content} and the later reads of {@code segment}, if it has one run of bad bytes
-   * and the rest of the log has none.
-   */
+  /** During a recovery, corrects {@code content} and the later reads of {@code segment}. */
   void repairSegment(Segment segment, byte[] content) throws IOException {
-    for (int i = loaded.size() - 1; i >= 0 && segment.repair == null; i--) {
-      int coveredBytes = loaded.get(i).getCoveredBytes(segment);
-      int damageStart = EntryScanner.findDamage(segment, content, 0, coveredBytes);
-      if (damageStart < coveredBytes) {
-        // A checkpoint that fails has met further damage, so it would fail for any segment.
-        byte[] syndrome = computeSyndrome(loaded.remove(i));
-        tryRepair(segment, content, syndrome, damageStart, coveredBytes);
-      }
-    }
-  }
-
-  /** Returns the XOR of the bad bytes and the true ones, by column. */
-  private byte[] computeSyndrome(Checkpoint checkpoint) throws IOException {
-    byte[] buffer = new byte[0];
-    for (Segment segment : segments.getAll()) {
-      buffer = segments.readSegment(segment, buffer);
-      xorIntoColumns(checkpoint.columns, 0, buffer, checkpoint.getCoveredBytes(segment));
-    }
-    return checkpoint.columns;
-  }
-
-  /**
-   * The bad run starts somewhere in the entry at {@code damageStart}. The width exceeds it by a
-   * sector, so a window that starts at a multiple of a sector from there contains it.
-   */
-  private static void tryRepair(
-      Segment segment, byte[] content, byte[] syndrome, int damageStart, int coveredBytes) {
-    int entryLimit = damageStart + EntryFormat.PUT_OVERHEAD_BYTES + EntryFormat.MAX_BODY_BYTES;
-    for (int start = damageStart;
-        start < Math.min(coveredBytes, entryLimit);
-        start += SpaceBudget.SECTOR_BYTES) {
-      int end = Math.min(coveredBytes, start + syndrome.length);
-      xorFromColumns(syndrome, content, start, end);
-      if (EntryScanner.findDamage(segment, content, damageStart, coveredBytes) == coveredBytes) {
-        segment.repair = new Segment.Repair(start, Arrays.copyOfRange(content, start, end));
-        return;
-      }
-      xorFromColumns(syndrome, content, start, end);
+    if (repair != null) {
+      repair.repairSegment(segment, content);
     }
   }
 
   /** Frees what only {@link #repairSegment} needs. */
   void finishRecovery() {
-    loaded.clear();
+    repair = null;
+    Segment head = segments.getHead();
+    if (journalEnd > head.toPosition(head.sizeBytes)) {
+      // The log has lost its end, and will write other bytes there.
+      checkpointEnd = NONE;
+    }
   }
 
   long getDiskBytes() {
-    return (long) storedNames.size() * (columns.length + CHECKPOINT_OVERHEAD_BYTES);
+    long diskBytes = 0;
+    for (long sizeBytes : sizesByName.values()) {
+      diskBytes += sizeBytes;
+    }
+    return diskBytes;
   }
 
-  /** Adds the first {@code length} of {@code bytes}, which have {@code offset} in their segment. */
-  void addBytes(int offset, byte[] bytes, int length) {
-    xorIntoColumns(columns, offset, bytes, length);
+  /** Adds the first {@code length} of {@code bytes}, which are at {@code offset} of the segment. */
+  void addBytes(Segment segment, int offset, byte[] bytes, int length) {
+    for (ParityColumns columns : allColumns) {
+      columns.addBytes(segment, offset, bytes, length);
+    }
+  }
+
+  /** Returns what the journals take beyond their part of the capacity, with the pending copies. */
+  long getExcessBytes() {
+    long pendingBytes = pendingCopies == null ? 0 : pendingCopies.size();
+    long excessBytes = 0;
+    for (String name : currentNames) {
+      excessBytes += sizesByName.getOrDefault(name, 0L) + pendingBytes;
+    }
+    return Math.max(0, excessBytes - segments.budget.currentParityBytes);
+  }
+
+  /** Empties the journals by a checkpoint, or without space for one deletes the files. */
+  void freeJournals() throws IOException {
+    replaceCheckpoint(NONE);
+  }
+
+  /** Notes a write for the journals. Once they have a segment's size, a checkpoint is due. */
+  void addToJournal(long position, byte[] bytes) {
+    journalBytes += bytes.length + ParityFile.COPY_OVERHEAD_BYTES;
+    int segmentBytes = segments.budget.getSegmentBytes(segments.index.getChargedBytes());
+    if (journalBytes > segmentBytes) {
+      checkpointEnd = NONE;
+    }
+    if (checkpointEnd != NONE) {
+      byte[] copy = ParityFile.encodeCopy(position, bytes);
+      pendingCopies = pendingCopies != null ? pendingCopies : new ByteArrayOutputStream(copy.length);
+      pendingCopies.write(copy, 0, copy.length);
+    }
   }
 
   /** Makes a checkpoint due, unless the stored one covers the entry at {@code position}. */
@@ -144,13 +169,45 @@ final class Parity {
     }
   }
 
-  /** Stores a checkpoint if one is due, or if the stored one omits a whole closed segment. */
-  void writeCheckpointIfDue() throws IOException {
-    Segment head = segments.getHead();
-    if (checkpointEnd == NONE
-        || checkpointEnd >> RecordIndex.OFFSET_BITS < head.sequence - 1
-        || checkpointEnd > head.toPosition(head.sizeBytes)) {
+  /** The same for a recovered entry, for which the journals suffice. */
+  void requireJournal(long position) {
+    if (journalEnd <= position) {
+      checkpointEnd = NONE;
+    }
+  }
+
+  /**
+   * Follows a commit: appends to the journals without a sync if they {@code mayGrow}, and otherwise
+   * stores a checkpoint.
+   */
+  void protectCommit(boolean mayGrow) throws IOException {
+    ByteArrayOutputStream copies = pendingCopies;
+    pendingCopies = null;
+    if (copies != null && (!mayGrow || isCheckpointDue() || !tryAppend(copies.toByteArray()))) {
+      checkpointEnd = NONE;
+    }
+    if (isCheckpointDue()) {
       tryWriteCheckpoint(NONE);
+    }
+  }
+
+  /** It is also due if the stored one omits a whole closed segment. */
+  private boolean isCheckpointDue() {
+    Segment head = segments.getHead();
+    return checkpointEnd == NONE
+        || checkpointEnd >> RecordIndex.OFFSET_BITS < head.sequence - 1
+        || checkpointEnd > head.toPosition(head.sizeBytes);
+  }
+
+  private boolean tryAppend(byte[] copies) {
+    try {
+      for (String name : currentNames) {
+        sizesByName.merge(name, (long) copies.length, Long::sum);
+        storage.append(name, copies, 0, copies.length);
+      }
+      return true;
+    } catch (IOException diskIsFull) {
+      return false;
     }
   }
 
@@ -159,17 +216,26 @@ final class Parity {
    * first, so that a crash leaves a valid one.
    */
   void deleteSegment(Segment segment, byte[] content) throws IOException {
-    addBytes(0, content, segment.sizeBytes);
-    if (!tryWriteCheckpoint(segment.sequence)) {
-      // With the remaining segments, the stored one would reveal the deleted bytes.
-      deleteFiles(0, storedNames.size());
-    }
+    addBytes(segment, 0, content, segment.sizeBytes);
+    // With the remaining segments, the stored files would reveal the deleted bytes.
+    replaceCheckpoint(segment.sequence);
     segments.delete(segment);
-    writeCheckpointIfDue();
+    if (isCheckpointDue()) {
+      tryWriteCheckpoint(NONE);
+    }
+  }
+
+  private void replaceCheckpoint(long omittedSequence) throws IOException {
+    if (!tryWriteCheckpoint(omittedSequence)) {
+      currentNames.clear();
+      deleteOtherFiles();
+    }
   }
 
   /** Returns false, and keeps the stored checkpoint, if the disk is full or none is required. */
   private boolean tryWriteCheckpoint(long omittedSequence) throws IOException {
+    checkpointEnd = NONE;
+    pendingCopies = null;
     if (!isRequired) {
       return false;
     }
@@ -178,61 +244,44 @@ final class Parity {
     int coveredBytes = head.sizeBytes - head.unsyncedBytes;
     byte[] seal = new byte[head.unsyncedBytes];
     storage.read(head.name, coveredBytes, seal, 0, seal.length);
-    byte[] file = new byte[columns.length + CHECKPOINT_OVERHEAD_BYTES];
-    addBytes(coveredBytes, seal, seal.length);
-    ByteBuffer.wrap(file)
-        .putLong(head.toPosition(coveredBytes))
-        .putLong(omittedSequence)
-        .put(columns);
-    addBytes(coveredBytes, seal, seal.length);
-    EntryFormat.writeChecksum(new CRC32(), file, 0, file.length, 0);
+    deleteOtherFiles();
 
-    checkpointEnd = NONE;
-    int keptCount = Math.min(1, storedNames.size());
-    deleteFiles(keptCount, storedNames.size());
-    String name = getFileName(storedNames.contains(getFileName(0)) ? 1 : 0);
-    try {
-      storage.append(name, file, 0, file.length);
-    } catch (IOException diskIsFull) {
-      if (storage.listFiles().contains(name)) {
-        storage.delete(name);
+    List<String> newNames = new ArrayList<>(2);
+    for (ParityColumns columns : allColumns) {
+      ParityColumns covered = columns.copy();
+      covered.addBytes(head, coveredBytes, seal, seal.length);
+      byte[] file =
+          ParityFile.encodeCheckpoint(head.toPosition(coveredBytes), omittedSequence, covered);
+      boolean hasFirstName = sizesByName.containsKey(columns.layout.getFileName(head.salt, 0));
+      String name = columns.layout.getFileName(head.salt, hasFirstName ? 1 : 0);
+      sizesByName.put(name, (long) file.length);
+      newNames.add(name);
+      try {
+        storage.append(name, file, 0, file.length);
+      } catch (IOException diskIsFull) {
+        sizesByName.keySet().retainAll(storage.listFiles());
+        deleteOtherFiles();
+        return false;
       }
-      return false;
     }
-    storedNames.add(name);
-    storage.sync(name);
+    for (String name : newNames) {
+      storage.sync(name);
+    }
     storage.syncDirectory();
-    deleteFiles(0, keptCount);
+    currentNames.clear();
+    currentNames.addAll(newNames);
+    deleteOtherFiles();
     checkpointEnd = head.toPosition(coveredBytes);
+    journalBytes = 0;
     return true;
   }
 
-  private void deleteFiles(int fromIndex, int toIndex) throws IOException {
-    for (int i = toIndex - 1; i >= fromIndex; i--) {
-      storage.delete(storedNames.get(i));
-      storedNames.remove(i);
-    }
-  }
-
-  /** Checkpoints alternate between two files, so that a crash leaves one. */
-  private String getFileName(int index) {
-    return namePrefix + index;
-  }
-
-  private static void xorIntoColumns(byte[] columns, int offset, byte[] bytes, int length) {
-    for (int done = 0; done < length; ) {
-      int column = (offset + done) % columns.length;
-      int count = Math.min(length - done, columns.length - column);
-      for (int i = 0; i < count; i++) {
-        columns[column + i] ^= bytes[done + i];
+  private void deleteOtherFiles() throws IOException {
+    for (String name : new ArrayList<>(sizesByName.keySet())) {
+      if (!currentNames.contains(name)) {
+        storage.delete(name);
+        sizesByName.remove(name);
       }
-      done += count;
-    }
-  }
-
-  private static void xorFromColumns(byte[] columns, byte[] content, int start, int end) {
-    for (int offset = start; offset < end; offset++) {
-      content[offset] ^= columns[offset % columns.length];
     }
   }
 }

@@ -229,18 +229,21 @@ final class Recovery {
       } else if (kind == EntryFormat.RETIRE) {
         markRetired(scanner.getRetiredRange(), segment);
       } else if (kind != EntryFormat.PADDING) {
-        segment.protectedEntryCount += scanner.isFlagged() ? 1 : 0;
+        if (scanner.isFlagged()) {
+          segment.protectedEntryCount++;
+          segments.parity.requireJournal(segment.toPosition(scanner.getStart()));
+        }
         if (kind != EntryFormat.MIRROR || scanner.getId() != previousPutId) {
           replayRecordEntry(segment, scanner);
         }
         previousPutId = kind == EntryFormat.PUT ? scanner.getId() : -1;
       }
     }
-    segments.parity.addBytes(0, buffer, segment.sizeBytes);
+    segments.parity.addBytes(segment, 0, buffer, segment.sizeBytes);
     int regionCount =
         Math.max(scanner.getDamagedRegionCount(), complete ? 0 : 1)
             + scanner.getCorrectedEntryCount()
-            + (segment.repair == null ? 0 : 1);
+            + (segment.repairs.isEmpty() ? 0 : 1);
     segment.damaged = regionCount > 0;
     damagedRegionCount += regionCount;
     bytesSkipped |= scanner.getDamagedRegionCount() > 0;

@@ -1,5 +1,8 @@
 package org.driftpost.core.store;
 
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,7 +46,7 @@ final class Segment {
   /** The length of a seal at its end that no sync has followed. */
   int unsyncedBytes;
 
-  @Nullable Repair repair;
+  final List<Repair> repairs = new ArrayList<>(0);
 
   private Segment(String name, long capacityBytes, int salt, long sequence) {
     this.name = name;
@@ -99,5 +102,23 @@ final class Segment {
   /** Returns the log position of a byte offset in this segment. */
   long toPosition(int offset) {
     return sequence << RecordIndex.OFFSET_BITS | offset;
+  }
+
+  /** Replaces the bad bytes in the file's {@code content}. */
+  void applyRepairs(byte[] content) {
+    for (Repair repair : repairs) {
+      System.arraycopy(repair.bytes(), 0, content, repair.offset(), repair.bytes().length);
+    }
+  }
+
+  /** Shortens the segment and its repairs, since other bytes will follow. */
+  void truncate(int newSizeBytes) {
+    sizeBytes = newSizeBytes;
+    repairs.removeIf(repair -> repair.offset() >= newSizeBytes);
+    repairs.replaceAll(
+        repair -> {
+          int length = Math.min(repair.bytes().length, newSizeBytes - repair.offset());
+          return new Repair(repair.offset(), Arrays.copyOf(repair.bytes(), length));
+        });
   }
 }

@@ -139,7 +139,7 @@ final class SegmentLog {
   void collectGarbage(long commitBytes) {
     try {
       compactor.collectGarbage(commitBytes);
-      segments.parity.writeCheckpointIfDue();
+      segments.parity.protectCommit(compactor.hasSpaceForJournals());
     } catch (IOException e) {
       failure = recordFailure(e);
     }

@@ -74,10 +74,7 @@ final class SegmentTable {
     if (segment.sizeBytes > 0) {
       storage.read(segment.name, 0, target, 0, segment.sizeBytes);
     }
-    Segment.Repair repair = segment.repair;
-    if (repair != null) {
-      System.arraycopy(repair.bytes(), 0, target, repair.offset(), repair.bytes().length);
-    }
+    segment.applyRepairs(target);
     return target;
   }
 
@@ -110,7 +107,7 @@ final class SegmentTable {
       SegmentRewriter.requestRewrite(storage, head);
       throw e;
     }
-    head.sizeBytes = sizeBytes;
+    head.truncate(sizeBytes);
   }
 
   private void forget(Segment segment) {

@@ -11,9 +11,14 @@ final class SpaceBudget {
   static final long MAX_CAPACITY_BYTES = 64L << 30;
 
   static final int SECTOR_BYTES = 512;
-  private static final int BLOCK_BYTES = 4096;
+  static final int BLOCK_BYTES = 4096;
   private static final int PREFERRED_SEGMENT_BYTES = 64 * 1024;
   private static final int MAX_SEGMENT_BYTES = 4 << 20;
+
+  /** A full store keeps this fraction for each journal; otherwise they use free space too. */
+  private static final int JOURNAL_DIVISOR = 512;
+
+  private static final int MAX_JOURNAL_BYTES = 1 << 20;
 
   /** Space for a send or a delivery with its channel record, in the smallest store. */
   private static final int MIN_COMMIT_BYTES = 8000;
@@ -35,6 +40,9 @@ final class SpaceBudget {
 
   /** One sector more than the longest run of bad bytes that the {@link Parity} restores. */
   final int parityWidthBytes;
+
+  /** The part of the capacity for the parity's two present files, their journals included. */
+  final long currentParityBytes;
 
   /** The space for the markers of compactions, and for the parity's files. */
   final long overheadReserveBytes;
@@ -58,7 +66,12 @@ final class SpaceBudget {
     mirrorGapBytes = capacityBytes >= 1_000_000 ? BLOCK_BYTES : SECTOR_BYTES;
     parityWidthBytes = mirrorGapBytes + SECTOR_BYTES;
     long markerBytes = COMPACTION_OVERHEAD_BYTES * (2 * capacityBytes / minSegmentBytes + 2);
-    overheadReserveBytes = markerBytes + 2L * (parityWidthBytes + Parity.CHECKPOINT_OVERHEAD_BYTES);
+    long checkpointBytes = 0;
+    for (ParityColumns.Layout layout : ParityColumns.Layout.values()) {
+      checkpointBytes += layout.getWidth(parityWidthBytes) + ParityFile.CHECKPOINT_OVERHEAD_BYTES;
+    }
+    currentParityBytes = checkpointBytes + 2 * Math.min(capacityBytes / JOURNAL_DIVISOR, MAX_JOURNAL_BYTES);
+    overheadReserveBytes = markerBytes + currentParityBytes + checkpointBytes;
     commitReserveBytes = Math.max(Math.max(maxSegmentBytes, capacityBytes / 64), MIN_COMMIT_BYTES);
     liveLimitBytes =
         capacityBytes - maxSegmentBytes - commitReserveBytes - overheadReserveBytes - markerBytes;

@@ -91,11 +91,61 @@ class ParityTest {
     assertThat(listRecords(openStore(storage))).isEqualTo(expected);
   }
 
+  /** The runs are in any files, the parity's included, and also touch the latest messages. */
+  @ParameterizedTest
+  @CsvSource({"64000, 512, 300, 1000", "2000000, 4096, 3000, 300", "2000000, 4096, 40000, 60"})
+  void anyTwoRunsOfBadBytesLoseNoRecord(
+      int capacityBytes, int runBytes, int maxBodyBytes, int trialCount) throws IOException {
+    RecordStore store = RecordStore.create(storage, capacityBytes, 7, NodeListener.NONE);
+    store.put(-1, RecordType.CONTACT, random.nextBytes(40));
+    for (int i = 0; i < 70; i++) {
+      int length = random.nextInt(i < 60 && i % 3 == 0 ? maxBodyBytes : 200);
+      store.put(-1, RecordType.RECEIVED_MESSAGE, random.nextBytes(length));
+      store.commit();
+    }
+    List<String> expected = listRecords(store);
+    List<String> names = storage.listFiles();
+
+    for (int trial = 0; trial < trialCount; trial++) {
+      MemoryStorage damaged = storage.copy();
+      List<String> runs = new ArrayList<>();
+      for (int run = 0; run < 2; run++) {
+        String name = names.get(random.nextInt(names.size()));
+        // The host's header precedes the first byte.
+        int start = random.nextInt((int) storage.getSize(name)) / runBytes * runBytes - 12;
+        corruptRun(damaged, name, Math.max(0, start), runBytes);
+        runs.add(name + " at " + start);
+      }
+
+      assertThat(listRecords(openStore(damaged)).equals(expected)).as("%s", runs).isTrue();
+    }
+  }
+
   @Test
-  void secondRunIsReportedAsALossAndYieldsNoWrongRecord() throws IOException {
+  void latestMessageIsRepairedWithoutAFurtherSyncAlsoAfterARestart() throws IOException {
+    RecordStore created = RecordStore.create(storage, 1_000_000, 7, NodeListener.NONE);
+    created.put(-1, RecordType.CONTACT, random.nextBytes(100));
+    created.commit();
+    RecordStore store = openStore(storage);
+    long syncCount = storage.getSyncCount();
+    store.put(-1, RecordType.RECEIVED_MESSAGE, random.nextBytes(100));
+    store.commit();
+    assertThat(storage.getSyncCount()).isEqualTo(syncCount + 1);
+    List<String> expected = listRecords(store);
+
+    corruptRun(storage, listSegments(storage).get(0), 100, 512);
+
+    RecordStore repaired = openStore(storage);
+    assertThat(listRecords(repaired)).isEqualTo(expected);
+    assertThat(repaired.isRollbackPossible()).isFalse();
+  }
+
+  @Test
+  void thirdRunIsReportedAsALossAndYieldsNoWrongRecord() throws IOException {
     List<String> expected = listRecords(createSegments());
     corruptRun(storage, listSegments(storage).get(0), 100, 512);
     corruptRun(storage, listSegments(storage).get(1), 300, 512);
+    corruptRun(storage, listSegments(storage).get(2), 200, 512);
 
     RecordStore store = openStore(storage);
 
@@ -115,7 +165,7 @@ class ParityTest {
     store.eraseDeadRecords();
 
     assertThat(storage.containsBytes(secret)).isFalse();
-    assertThat(storage.listFiles()).filteredOn(name -> name.startsWith("parity-")).hasSize(1);
+    assertThat(storage.listFiles()).filteredOn(name -> !name.endsWith(".log")).hasSize(2);
   }
 
   private RecordStore createSegments() {

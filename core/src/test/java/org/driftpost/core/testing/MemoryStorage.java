@@ -124,7 +124,7 @@ public final class MemoryStorage implements Storage {
   /** Deletes the log's parity, so that damage loses the records that it touches. */
   public void deleteParity() throws IOException {
     for (String name : listFiles()) {
-      if (name.startsWith("parity-")) {
+      if (name.startsWith("parity-") || name.startsWith("diagonal-")) {
         delete(name);
       }
     }

@@ -37,7 +37,7 @@ final class FaultPhase {
   private final boolean hasByzantinePeers;
   private final boolean hasDiskErrors;
   private final boolean hasCacheDamage;
-  private final boolean hasParityDamage;
+  private final Simulator.Kind kind;
   private final long maxWaitMillis;
 
   /** Of a clock fault, and of a data loss, in each step. */
@@ -48,8 +48,8 @@ final class FaultPhase {
     this.context = context;
     this.population = population;
     hasClockFaults = context.drawChance(isDense ? 0.9 : 0.35);
-    hasParityDamage = kind == Simulator.Kind.DAMAGE;
-    hasDataLoss = hasParityDamage || context.drawChance(isDense ? 0.6 : 0.3);
+    this.kind = kind;
+    hasDataLoss = kind == Simulator.Kind.DAMAGE || kind == Simulator.Kind.LOSS || context.drawChance(isDense ? 0.6 : 0.3);
     faultProbability = isDense ? 0.3 : 0.15;
     hasByzantinePeers = context.drawChance(0.4);
     hasDiskErrors = context.drawChance(0.5);
@@ -222,10 +222,7 @@ final class FaultPhase {
       device.restoreFrom(backup);
     } else if (draw < 7 && !device.damaged && device.storage.damageRegion()) {
       context.recordEvent(Statistic.DAMAGED_REGIONS, "%s has a damaged region", device);
-      if (hasParityDamage) {
-        context.recordEvent(Statistic.DAMAGED_PARITIES, "%s has a damaged parity", device);
-        device.storage.damageParity();
-      }
+      addFurtherDamage(device);
       device.damaged = true;
       device.reportDataLoss(Device.DataLoss.DAMAGE);
     } else if (draw == 7) {
@@ -233,6 +230,22 @@ final class FaultPhase {
     } else if (draw > 7) {
       runClone(device);
     }
+  }
+
+  /** Adds a second bad sector, in the log or in a parity, or destroys both parities. */
+  private void addFurtherDamage(Device device) {
+    List<String> prefixes = FaultyStorage.PARITY_PREFIXES;
+    if (kind != Simulator.Kind.LOSS) {
+      if (kind != Simulator.Kind.DAMAGE && context.drawChance(0.4)) {
+        return;
+      } else if (context.drawChance(1 / 3.0) && device.storage.damageRegion()) {
+        context.recordEvent(Statistic.DAMAGED_REGIONS, "%s has a second damaged region", device);
+        return;
+      }
+      prefixes = List.of(context.drawElement(prefixes));
+    }
+    context.recordEvent(Statistic.DAMAGED_PARITIES, "%s has lost the files %s", device, prefixes);
+    device.storage.damageParities(prefixes);
   }
 
   /** The clone meets only a Byzantine peer, so that it announces without changing other devices. */

@@ -22,7 +22,8 @@ final class FaultyStorage implements Storage {
     IO_ERROR
   }
 
-  private static final String PARITY_PREFIX = "parity-";
+  /** Each starts the names of one of the log's two parities. */
+  static final List<String> PARITY_PREFIXES = List.of("parity-", "diagonal-");
 
   final long capacityBytes;
   private final SimulationContext context;
@@ -32,7 +33,7 @@ final class FaultyStorage implements Storage {
   private @Nullable Fault scheduledFault;
   private int remainingOperationCount;
   private long limitBytes = Long.MAX_VALUE;
-  private boolean isParityDamaged;
+  private List<String> damagedParityPrefixes = List.of();
 
   /** Set when a call fails on purpose. The device clears it. */
   boolean errorInjected;
@@ -52,7 +53,7 @@ final class FaultyStorage implements Storage {
     FaultyStorage copy = createEmpty();
     files.forEach((name, file) -> copy.files.put(name, file.copy()));
     copy.durableFiles.putAll(copy.files);
-    copy.isParityDamaged = isParityDamaged;
+    copy.damagedParityPrefixes = damagedParityPrefixes;
     return copy;
   }
 
@@ -105,11 +106,11 @@ final class FaultyStorage implements Storage {
   }
 
   /**
-   * Makes every parity file read as zeros, also a later one: a running node would otherwise write a
+   * Makes each file of those parities read as zeros, also a later one: a running node would otherwise write a
    * new checkpoint from its memory, and repair the log after all.
    */
-  void damageParity() {
-    isParityDamaged = true;
+  void damageParities(List<String> prefixes) {
+    damagedParityPrefixes = prefixes;
   }
 
   /** Overwrites part of a cache file. Returns false if there is none. */
@@ -179,7 +180,7 @@ final class FaultyStorage implements Storage {
       throw new EOFException(name + " ends at " + bytes.length + ", before " + (position + length));
     }
     System.arraycopy(bytes, (int) position, target, offset, length);
-    if (isParityDamaged && name.startsWith(PARITY_PREFIX)) {
+    if (damagedParityPrefixes.stream().anyMatch(name::startsWith)) {
       Arrays.fill(target, offset, offset + length, (byte) 0);
     }
   }

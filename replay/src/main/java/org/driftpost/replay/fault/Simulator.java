@@ -40,11 +40,13 @@ public final class Simulator {
     DENSE,
     /** A conversation in which most messages are alarms, and their readers acknowledge some. */
     ALARMS,
+    /** A storage run with data losses, in which damage always takes two sectors. */
+    DAMAGE,
     /**
-     * A storage run with data losses, in which damage also destroys the log's parity. Some of these
-     * runs fail: journal/bugs/ST71.md.
+     * As the previous, but damage also destroys both parities, so that records are lost. Some of
+     * these runs fail: journal/bugs/ST71.md.
      */
-    DAMAGE
+    LOSS
   }
 
   public static final long FIRST_RESTORES_SEED = 1_000_000_000_000L;
@@ -52,6 +54,7 @@ public final class Simulator {
   public static final long FIRST_DENSE_SEED = 3 * FIRST_RESTORES_SEED;
   public static final long FIRST_ALARMS_SEED = 4 * FIRST_RESTORES_SEED;
   public static final long FIRST_DAMAGE_SEED = 5 * FIRST_RESTORES_SEED;
+  public static final long FIRST_LOSS_SEED = 9 * FIRST_RESTORES_SEED;
 
   /** The totals of a set of runs, and why each failed seed failed. */
   public record Result(Map<Statistic, Long> statistics, SortedMap<Long, Throwable> failures) {}
@@ -97,7 +100,7 @@ public final class Simulator {
     SimulationContext context = new SimulationContext(seed, log);
     try {
       Kind kind = getKind(seed);
-      if (kind == Kind.STORAGE || kind == Kind.DAMAGE || (kind == Kind.DENSE && seed % 10 < 2)) {
+      if (kind == Kind.STORAGE || kind == Kind.DAMAGE || kind == Kind.LOSS || (kind == Kind.DENSE && seed % 10 < 2)) {
         runStorage(context, kind);
       } else if (kind == Kind.KEYS) {
         new KeyRun(context).run();
@@ -116,7 +119,7 @@ public final class Simulator {
 
   private static Kind getKind(long seed) {
     if (seed >= FIRST_DAMAGE_SEED) {
-      return Kind.DAMAGE;
+      return seed < FIRST_LOSS_SEED ? Kind.DAMAGE : Kind.LOSS;
     }
     if (seed >= FIRST_DENSE_SEED) {
       return seed < FIRST_ALARMS_SEED ? Kind.DENSE : Kind.ALARMS;

@@ -46,6 +46,7 @@ class SimulatorTest {
             case DENSE -> runSeeds(kind, Simulator.FIRST_DENSE_SEED, 30);
             case ALARMS -> runSeeds(kind, Simulator.FIRST_ALARMS_SEED, 30);
             case DAMAGE -> runSeeds(kind, Simulator.FIRST_DAMAGE_SEED, 200);
+            case LOSS -> runSeeds(kind, Simulator.FIRST_LOSS_SEED, 200);
             default -> runSeeds(kind, 1, 800);
           });
     }
@@ -64,7 +65,7 @@ class SimulatorTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "DAMAGE", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(names = "LOSS", mode = EnumSource.Mode.EXCLUDE)
   void fixedSeedsBreakNoPromise(Simulator.Kind kind) throws InterruptedException {
     assertThat(getResult(kind).failures().entrySet())
         .map(failure -> Simulator.describeFailure(failure.getKey(), failure.getValue()))
@@ -73,10 +74,10 @@ class SimulatorTest {
 
   @Test
   @ExpectedToFail(
-      value = "ST71: without the parity, damage can take a contact's name or a device's keys",
+      value = "ST71: without both parities, damage can take a contact's name or a device's keys",
       withExceptions = AssertionError.class)
-  void damageSeedsBreakNoPromise() throws InterruptedException {
-    fixedSeedsBreakNoPromise(Simulator.Kind.DAMAGE);
+  void lossSeedsBreakNoPromise() throws InterruptedException {
+    fixedSeedsBreakNoPromise(Simulator.Kind.LOSS);
   }
 
   @ParameterizedTest
