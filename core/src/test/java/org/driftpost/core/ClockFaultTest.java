@@ -3,7 +3,9 @@ package org.driftpost.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
@@ -135,6 +137,41 @@ class ClockFaultTest {
       link.close();
       assertThat(recipient.node.getMessenger().listInbox(null, 10)).hasSize(deliveredCount);
     }
+  }
+
+  @Test
+  void receiptThatWasSealedUnderALateDateIsReplaced() {
+    alice.send("bob", "text");
+    network.meet(alice, relay);
+    network.meet(bob, relay);
+    stepWallClock(365 * DAY_MILLIS);
+    bob.node.runDueTasks();
+    stepWallClock(-365 * DAY_MILLIS);
+    bob.restartAfterPowerLoss();
+    bob.node.runDueTasks();
+    clock.advanceMillis(DAY_MILLIS / 2);
+
+    List<byte[]> offered =
+        new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).visit(bob).offeredEnvelopes;
+
+    assertThat(offered)
+        .isNotEmpty()
+        .allMatch(
+            each ->
+                Envelope.getExpirySeconds(each, 0) * 1000 < clock.getWallMillis() + 4 * DAY_MILLIS);
+  }
+
+  @Test
+  void dateThatIsTooLateDuringAVisitDoesNotMoveTheHome() {
+    TestNetwork zoned = new TestNetwork(TestNetwork.createBuilder(3).build(), 1);
+    TestDevice visitor = zoned.addPhone(0);
+    visitor.moveTo(1);
+    for (int dayCount : new int[] {5, 0, -5}) {
+      zoned.clock.setWallMillis(zoned.clock.getWallMillis() + dayCount * DAY_MILLIS);
+      zoned.clock.advanceSeconds(60);
+      visitor.moveTo(1);
+    }
+    assertThat(visitor.node.getStatus().homeZone()).isEqualTo(zoned.getZone(0));
   }
 
   private void stepWallClock(long millis) {

@@ -60,6 +60,9 @@ final class HubQueues {
     int liveCount;
     int lastHour;
 
+    /** The monotonic time of the last packet, or of the file's loading. */
+    long lastMillis;
+
     /** Set for a file of an earlier run and after an error, since its end may be torn. */
     boolean sealed;
 
@@ -227,12 +230,11 @@ final class HubQueues {
 
   /** Deletes the files whose packets are all delivered, or older than any envelope. */
   void deleteUnusedSegments() {
-    int nowHour = getNowHour();
     for (Queue queue : queuesByRecipient.values()) {
       boolean hasExpired = false;
       for (Iterator<Segment> segments = queue.segments.values().iterator(); segments.hasNext(); ) {
         Segment segment = segments.next();
-        if (segment.liveCount == 0 || Math.abs(nowHour - segment.lastHour) > MAX_AGE_HOURS) {
+        if (segment.liveCount == 0 || isExpired(segment)) {
           hasExpired |= segment.liveCount > 0;
           segments.remove();
           deleteFile(segment);
@@ -243,6 +245,13 @@ final class HubQueues {
       }
     }
     queuesByRecipient.values().removeIf(queue -> queue.segments.isEmpty());
+  }
+
+  /** The date may be wrong, so it counts only while half of the capacity is in use. */
+  private boolean isExpired(Segment segment) {
+    return clock.getMonotonicMillis() - segment.lastMillis > MAX_AGE_HOURS * 3_600_000L
+        || (diskBytes > capacityBytes / 2
+            && Math.abs(getNowHour() - segment.lastHour) > MAX_AGE_HOURS);
   }
 
   private void deleteFile(Segment segment) {
@@ -299,6 +308,7 @@ final class HubQueues {
     segment.chargedBytes += getChargedBytes(length);
     segment.liveCount++;
     segment.lastHour = hour;
+    segment.lastMillis = clock.getMonotonicMillis();
     diskBytes += getChargedBytes(length);
   }
 

@@ -2,8 +2,10 @@ package org.driftpost.core.node;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -39,7 +41,7 @@ final class OwnCopies implements Carrier {
 
   private record PendingVaccine(byte[] vaccine, int expiryHour) {}
 
-  private record DelayedVaccine(long address, long releaseSeconds) {}
+  private record DelayedVaccine(long address, long releaseMonotonicSeconds) {}
 
   /** {@code node} must have its copies and its policy. */
   OwnCopies(LoadedNode node, HandoffLedger ledger) {
@@ -152,6 +154,22 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
+  public boolean removeOwnEnvelopesAfter(long seconds) {
+    CopyIndex index = copies.getCopies(Label.PRIVATE);
+    LongArrayList addresses = new LongArrayList(0);
+    index.forEachAuthored(
+        slot -> {
+          if (index.getExpiryHour(slot) * 3600L > seconds) {
+            addresses.add(index.getAddress(slot));
+          }
+        });
+    node.records.removeInParts(
+        Arrays.stream(addresses.toArray()).boxed().collect(Collectors.toList()),
+        this::removeOwnEnvelope);
+    return !addresses.isEmpty();
+  }
+
+  @Override
   public void addOwnVaccine(byte[] vaccine, long expirySeconds) {
     if (policy.getCopyRules().caching()) {
       PendingVaccine pending = new PendingVaccine(vaccine, (int) (expirySeconds / 3600));
@@ -217,10 +235,10 @@ final class OwnCopies implements Carrier {
       }
     }
     committedVaccines.clear();
-    long nowSeconds = node.clock.getNowSeconds();
+    long nowSeconds = getMonotonicSeconds();
     delayedVaccines.removeIf(
         delayed -> {
-          boolean due = delayed.releaseSeconds <= nowSeconds;
+          boolean due = delayed.releaseMonotonicSeconds <= nowSeconds;
           if (due) {
             releaseVaccine(delayed.address);
           }
@@ -234,7 +252,11 @@ final class OwnCopies implements Carrier {
             (2
                 * node.platform.random().nextDouble()
                 * policy.getCopyRules().meanVaccineDelaySeconds());
-    delayedVaccines.add(new DelayedVaccine(address, node.clock.getNowSeconds() + delaySeconds));
+    delayedVaccines.add(new DelayedVaccine(address, getMonotonicSeconds() + delaySeconds));
+  }
+
+  private long getMonotonicSeconds() {
+    return node.platform.clock().getMonotonicMillis() / 1000;
   }
 
   private void releaseVaccine(long address) {

@@ -75,13 +75,7 @@ final class ZonedPolicy implements RoutingPolicy {
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
     custody = new GatewayCustody(copies, movement, keyring, platform.clock());
     cacheBudget =
-        new CacheBudget(
-            copies,
-            movement,
-            this::createValuation,
-            getCountedLimitBytes(),
-            custody,
-            platform.clock());
+        new CacheBudget(copies, movement, getCountedLimitBytes(), custody, platform.clock());
     quarantine = new Quarantine(copies, network, platform);
     stayZone = movement.getCurrentZone();
     courier = keyring.isCourier();

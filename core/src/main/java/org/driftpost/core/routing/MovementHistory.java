@@ -81,8 +81,8 @@ final class MovementHistory {
         && nowSeconds - getArrivalSeconds() >= RELOCATION_SECONDS;
   }
 
-  /** Keeps the visits in order after the clock was set back. */
-  private void shiftTimes(long offsetSeconds) {
+  /** Keeps the visits' ages after the clock was set. */
+  void shiftTimes(long offsetSeconds) {
     visits.replaceAll(visit -> new Visit(visit.zone(), visit.startSeconds() + offsetSeconds));
     lastFixSeconds += offsetSeconds;
     secondZoneUntilSeconds += offsetSeconds;

@@ -47,6 +47,11 @@ public final class MovementTracker {
   private long nearSiteMillis;
   private boolean stationary;
 
+  /** {@link #getBootSeconds} at the latest fix or at the start, and whether it was trusted. */
+  private long bootSeconds;
+
+  private boolean isBootTimeKnown;
+
   /** The sensed travel since the latest fix, less the rest that followed it. */
   private long netTravelMillis;
 
@@ -60,6 +65,8 @@ public final class MovementTracker {
     routes = RouteTable.getShared(network.getZoneMap());
     stationary = role == Role.RELAY;
     motion = new MotionTimer(hostClock);
+    bootSeconds = getBootSeconds();
+    isBootTimeKnown = clock.isTrusted();
     nearSiteMillis = hostClock.getMonotonicMillis() - (long) DAY_MILLIS;
     store.forEach(
         RecordType.MOVEMENT,
@@ -308,9 +315,28 @@ public final class MovementTracker {
       history = new MovementHistory();
     }
     int nightSeconds = network.getInt(Setting.NIGHT_HOUR_UTC) * Durations.HOUR_SECONDS;
-    if (history.recordFix(routes.resolveZone(zone), clock.getNowSeconds(), nightSeconds)) {
+    boolean hasJumped = followClockJump();
+    if (history.recordFix(routes.resolveZone(zone), clock.getNowSeconds(), nightSeconds)
+        || hasJumped) {
       storeHistory();
     }
+  }
+
+  /** A jump of the date is no night in the present zone. Returns whether the history changed. */
+  private boolean followClockJump() {
+    long jumpSeconds = getBootSeconds() - bootSeconds;
+    bootSeconds += jumpSeconds;
+    boolean hasJumped = jumpSeconds > NodeClock.BACKWARD_TOLERANCE_SECONDS && isBootTimeKnown;
+    isBootTimeKnown = clock.isTrusted();
+    if (hasJumped) {
+      history.shiftTimes(jumpSeconds);
+    }
+    return hasJumped;
+  }
+
+  /** Returns the date at which the monotonic clock was 0. */
+  private long getBootSeconds() {
+    return clock.getNowSeconds() - hostClock.getMonotonicMillis() / 1000;
   }
 
   private void storeHistory() {

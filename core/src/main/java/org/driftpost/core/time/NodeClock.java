@@ -184,13 +184,13 @@ public final class NodeClock {
   }
 
   /**
-   * Returns the time by which a full mailbox frees space: the estimated time and the jumps before
+   * Returns the time by which a full mailbox frees space: the confirmed time and the jumps before
    * the last 72 hours of uptime. Even a wrong one ends no message early, since a message from
-   * before it is past its TTL, and a later one has the jump in its expiry.
+   * before it is past its TTL, and a later one has the jump in its expiry. Unconfirmed downtime
+   * does not count, because a start under a wrong date looks the same.
    */
   public long getEvictionSeconds() {
-    long leadMillis = leads.getDowntimeMillis() + leads.getOldJumpMillis();
-    return Math.min((confirmedMillis + leadMillis) / 1000, getWallSeconds());
+    return Math.min((confirmedMillis + leads.getOldJumpMillis()) / 1000, getWallSeconds());
   }
 
   /** Returns the latest time that both uptime and the wall clock have reached. */

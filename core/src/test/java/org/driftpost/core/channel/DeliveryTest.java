@@ -255,6 +255,8 @@ class DeliveryTest extends EndpointPairFixture {
     alice.restart();
     bob.fetch(envelopes);
     assertThat(bob.receiveTexts()).containsExactly("before");
+    bob.fetch(alice.takeEnvelopes());
+    assertThat(bob.receiveTexts()).containsExactly("during");
     assertChannelWorks();
     assertThat(alice.usedAddresses).doesNotHaveDuplicates();
   }

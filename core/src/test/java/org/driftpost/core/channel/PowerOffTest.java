@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -28,9 +29,21 @@ class PowerOffTest extends GroupFixture {
   }
 
   @Test
-  void messagesThatExpiredDuringAPowerOffDoNotFillTheOutbox() {
+  void startWithALateDateEvictsNothingFromAFullOutbox() {
+    fillOutbox();
+    List<SentMessage.State> expectedStates = alice.getOutboxStates();
+    powerOff(35 * DAY_SECONDS);
+    assertRefused("store_full", () -> alice.send("bob", TEXT));
+    powerOff(-35 * DAY_SECONDS);
+    assertThat(alice.getOutboxStates()).isEqualTo(expectedStates);
+  }
+
+  @Test
+  void messagesThatExpiredDuringAPowerOffFreeTheOutboxOnceTheDateIsConfirmed() {
     fillOutbox();
     powerOff(35 * DAY_SECONDS);
+    clock.advanceSeconds(73 * HOUR_SECONDS);
+    alice.runDueTasks();
 
     assertThat(alice.getMessenger().getOutboxUsedShare()).isZero();
     assertChannelWorks();
@@ -83,7 +96,7 @@ class PowerOffTest extends GroupFixture {
   }
 
   @Test
-  void messagesThatExpiredDuringAPowerOffDoNotFillTheInbox() {
+  void fullInboxErasesNoUnreadMessageUntilTheDateIsConfirmed() {
     alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
     importChannel();
     for (int i = 0; i < 400; i++) {
@@ -91,15 +104,14 @@ class PowerOffTest extends GroupFixture {
     }
     exchangeEnvelopes(1);
     assertThat(alice.deliveredIds).hasSizeLessThan(400);
+    int unreadCount = alice.getMessenger().getUnreadCount();
     powerOff(35 * DAY_SECONDS);
-
-    long messageId = bob.send("alice", TEXT);
+    long messageId = bob.getMessenger().send("alice", TEXT.getBytes(UTF_8), 7 * DAY_SECONDS, null);
     exchangeEnvelopes(1);
+    assertThat(alice.deliveredIds).doesNotContain(messageId);
+    assertThat(alice.getMessenger().getUnreadCount()).isEqualTo(unreadCount);
+    exchangeEnvelopes(6 * 24);
     assertThat(alice.deliveredIds).contains(messageId);
-
-    // Had the date been wrong, only the space for the new message would be lost.
-    powerOff(-35 * DAY_SECONDS);
-    assertThat(alice.receiveTexts()).hasSizeGreaterThan(alice.deliveredIds.size() - 5);
   }
 
   @Test

@@ -56,6 +56,21 @@ class HubFailureTest extends GatewayFixture {
   }
 
   @Test
+  void hubKeepsItsPacketsUnderAWrongDate() throws IOException {
+    depositCopies(source, 200, DESTINATION_SITE);
+    connect(source, hub);
+    runFor(5);
+    disconnectAll();
+    List<String> fileNames = hub.queues.listFiles();
+
+    network.clock.setWallMillis(network.clock.getWallMillis() + 365 * 86_400_000L);
+    runFor(HOUR_SECONDS);
+    hub.start();
+
+    assertThat(hub.queues.listFiles()).isNotEmpty().isEqualTo(fileNames);
+  }
+
+  @Test
   void hubWithATornFileDeliversTheRestAndGetsTheLostPacketAgain() throws IOException {
     List<Long> addresses = depositCopies(source, 200, DESTINATION_SITE);
     connect(source, hub);

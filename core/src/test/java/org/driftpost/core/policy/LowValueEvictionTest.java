@@ -33,6 +33,16 @@ class LowValueEvictionTest {
     assertThat(phone.getCounts()).hasSize(8000);
   }
 
+  @Test
+  void dateThatIsTooLateEvictsNothing() {
+    storeCopies(9000, 0.1f);
+    network.clock.setWallMillis(network.clock.getWallMillis() + 5 * 86_400_000L);
+
+    runSweep();
+
+    assertThat(phone.getCounts()).hasSize(9000);
+  }
+
   private List<byte[]> storeCopies(int count, float weight) {
     List<byte[]> envelopes = network.createEnvelopes(count, 2, network.getZone(2));
     network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, weight).visit(phone);

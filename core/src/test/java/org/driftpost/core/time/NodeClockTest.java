@@ -241,7 +241,7 @@ class NodeClockTest {
     setWallSeconds(START_SECONDS + 2 * DAY_SECONDS);
     reloadWithoutCommit();
     reloadWithoutCommit();
-    assertThat(clock.getEvictionSeconds()).isEqualTo(START_SECONDS + 2 * HOUR_SECONDS);
+    assertThat(clock.getEstimatedSeconds()).isEqualTo(START_SECONDS + 2 * HOUR_SECONDS);
     runForHours(72);
     assertThat(clock.getEvictionSeconds()).isEqualTo(clock.getWallSeconds());
   }
@@ -250,10 +250,10 @@ class NodeClockTest {
   void uncommittedDowntimeRemainsDowntimeAfterAReload() {
     reboot(START_SECONDS + DAY_SECONDS);
     reloadWithoutCommit();
-    assertThat(clock.getEvictionSeconds()).isEqualTo(START_SECONDS + DAY_SECONDS);
+    assertThat(clock.getEstimatedSeconds()).isEqualTo(START_SECONDS + DAY_SECONDS);
     host.setWallMillis((START_SECONDS + 3 * DAY_SECONDS) * 1000);
     reloadWithoutCommit();
-    assertThat(clock.getEvictionSeconds()).isEqualTo(START_SECONDS + DAY_SECONDS);
+    assertThat(clock.getEstimatedSeconds()).isEqualTo(START_SECONDS + DAY_SECONDS);
   }
 
   private void reloadWithoutCommit() {

@@ -31,11 +31,12 @@ final class ConversationRun {
     SECOND_INVITATION,
     BLOCK_AND_UNBLOCK,
     TRIP,
-    POWER_OFF
+    POWER_OFF,
+    WRONG_DATE
   }
 
   private static final Set<Action> EXTENDED_ACTIONS =
-      EnumSet.range(Action.SECOND_INVITATION, Action.POWER_OFF);
+      EnumSet.range(Action.SECOND_INVITATION, Action.WRONG_DATE);
 
   private static final List<String> OWNERS = List.of("office", "ben", "cai", "dawa", "eli");
   private static final int CAPACITY_BYTES = 400_000;
@@ -97,6 +98,9 @@ final class ConversationRun {
     }
     if (!hasGateways) {
       actions.remove(Action.TRIP);
+    }
+    if (kind == Simulator.Kind.ALARMS && context.random.nextBoolean()) {
+      actions.add(Action.WRONG_DATE);
     }
     if (onlyRestores) {
       actions.clear();
@@ -290,6 +294,7 @@ final class ConversationRun {
       }
       case POWER_OFF ->
           runPowerOff(devices.stream().filter(each -> context.drawChance(0.6)).toList());
+      case WRONG_DATE -> runWrongDate(phone, group);
       case OUTAGE -> {
         if (context.nowMillis < firstStepMillis + 6 * SimulationContext.DAY_MILLIS) {
           context.log("everything in transit expires");
@@ -297,6 +302,32 @@ final class ConversationRun {
         }
       }
     }
+  }
+
+  /** The phone is used under a date that is up to a year too late, which is then corrected. */
+  private void runWrongDate(Phone phone, GroupModel group) {
+    long errorMillis = (1 + context.drawSkewed(365 * 24)) * SimulationContext.HOUR_MILLIS;
+    context.recordEvent(Statistic.CLOCK_FAULTS, "%s has clock error %s", phone, errorMillis);
+    setClockError(phone.device, errorMillis);
+    for (int step = context.random.nextInt(1, 5); step > 0; step--) {
+      switch (context.random.nextInt(5)) {
+        case 0 -> owners.send(phone, context.drawOther(phones, phone).owner, null);
+        case 1 -> owners.send(group.announceOnly ? group.creator : phone, group.name, group);
+        case 2 -> owners.toggleMember(group, context.drawOther(phones, group.creator));
+        default -> meet(phone.device, context.drawOther(devices, phone.device), LinkGroup.PERFECT);
+      }
+    }
+    context.log("%s has the right date", phone);
+    setClockError(phone.device, 0);
+  }
+
+  private void setClockError(Device device, long errorMillis) {
+    device.clock.setError(errorMillis, 0);
+    if (context.drawChance(0.3)) {
+      device.endDiskFault();
+      device.cyclePower();
+    }
+    device.callNode(Node::runDueTasks);
   }
 
   Phone replacePhone(Phone phone) {

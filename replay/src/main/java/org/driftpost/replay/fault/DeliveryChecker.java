@@ -209,7 +209,7 @@ final class DeliveryChecker implements Device.Observer {
         || message.refusal != null
         || message.recipient != device
         || (message.id != 0 && message.id != received.id())
-        || received.expirySeconds() != message.getExpirySeconds()) {
+        || !message.recordReceivedExpiry(received.expirySeconds())) {
       throw new Violation("P3", "%s has message %s, never sent so", device, received.id());
     }
     if (!message.sender.name.equals(received.from())) {

@@ -1,6 +1,9 @@
 package org.driftpost.replay.fault;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.core.platform.Clock;
+import org.driftpost.core.time.NodeClock;
 
 /** A device's clocks. The wall clock can jump and drift; a reboot resets the monotonic one. */
 final class FaultyClock implements Clock {
@@ -14,6 +17,9 @@ final class FaultyClock implements Clock {
   private double driftRate;
   private long aheadMillis;
   private long maxWallMillis;
+
+  /** The wall clock after each {@link #setError}. */
+  private final List<Long> stepSeconds = new ArrayList<>();
 
   FaultyClock(SimulationContext context) {
     this.context = context;
@@ -32,6 +38,19 @@ final class FaultyClock implements Clock {
     this.offsetMillis = offsetMillis;
     this.driftRate = driftRate;
     driftStartMillis = context.nowMillis;
+    stepSeconds.add(getWallMillis() / 1000);
+  }
+
+  int getStepCount() {
+    return stepSeconds.size();
+  }
+
+  /** Returns the earliest plausible date to which it was set from step {@code firstIndex} on. */
+  long findEarliestStepSeconds(int firstIndex) {
+    return stepSeconds.stream()
+        .skip(firstIndex)
+        .filter(seconds -> seconds >= NodeClock.EARLIEST_SECONDS)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Returns whether a lead reached {@code seconds}, and lasted long enough to be confirmed. */

@@ -158,9 +158,6 @@ record LivenessPhase(SimulationContext context, Population population) {
     return message.acknowledged
         && !message.delivered
         && message.getExpirySeconds() > endSeconds
-        && !context.countIf(
-            message.createdSeconds > context.nowMillis / 1000 + Message.MAX_LEAD_SECONDS,
-            Statistic.EXEMPT_SENT_UNDER_A_WRONG_CLOCK)
         && !context.countIf(message.senderLostData, Statistic.EXEMPT_LOST_WITH_THE_SENDERS_DISK);
   }
 

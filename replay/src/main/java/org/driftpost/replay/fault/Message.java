@@ -4,8 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@code send}, and what became of it. */
 final class Message {
-  /** How far ahead of the recipient's clock a message may be dated and still be shown. */
-  static final int MAX_LEAD_SECONDS = 2 * 24 * 3600;
+  /** A sender dates a message back that is further ahead of its corrected clock. */
+  private static final int MAX_LEAD_SECONDS = 45 * 3600;
 
   final Device sender;
   final Device recipient;
@@ -20,6 +20,11 @@ final class Message {
 
   /** The true time of the send. */
   private final long sentMillis;
+
+  private final int clockStepCount;
+
+  /** The expiry that its recipient shows, or 0. */
+  private long receivedExpirySeconds;
 
   /** Set if a later send, which frees the outbox's space, began after this message's expiry. */
   boolean expiredBeforeLaterSend;
@@ -71,6 +76,7 @@ final class Message {
     this.ttlSeconds = ttlSeconds;
     createdSeconds = sender.clock.getWallMillis() / 1000;
     sentMillis = sender.context.nowMillis;
+    clockStepCount = sender.clock.getStepCount();
     if (recipient.damaged) {
       recordRecipientLoss();
     }
@@ -106,11 +112,33 @@ final class Message {
 
   /** Returns the time from which the recipient neither delivers the message nor hands it out. */
   long getDeadlineSeconds() {
-    return getExpirySeconds() - Math.min(15 * 60, ttlSeconds / 10);
+    long expirySeconds =
+        receivedExpirySeconds == 0 ? createdSeconds + ttlSeconds : receivedExpirySeconds;
+    return expirySeconds - Math.min(15 * 60, ttlSeconds / 10);
   }
 
+  /**
+   * Returns the time until which it must live. Only a message from a clock that was ahead may end
+   * before its first expiry, and then a whole TTL after the correction.
+   */
   long getExpirySeconds() {
-    return createdSeconds + ttlSeconds;
+    if (receivedExpirySeconds != 0) {
+      return receivedExpirySeconds;
+    }
+    return (createdSeconds > sentMillis / 1000 ? getEarliestDateSeconds() : createdSeconds)
+        + ttlSeconds;
+  }
+
+  /** Returns false if the sender cannot have stated {@code expirySeconds}. */
+  boolean recordReceivedExpiry(long expirySeconds) {
+    receivedExpirySeconds = expirySeconds;
+    return expirySeconds >= getEarliestDateSeconds() + ttlSeconds
+        && expirySeconds <= createdSeconds + ttlSeconds;
+  }
+
+  private long getEarliestDateSeconds() {
+    long seconds = sender.clock.findEarliestStepSeconds(clockStepCount);
+    return seconds < createdSeconds - MAX_LEAD_SECONDS ? seconds : createdSeconds;
   }
 
   @Override

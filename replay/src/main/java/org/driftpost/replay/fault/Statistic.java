@@ -83,7 +83,7 @@ public enum Statistic {
   ONE_TIME_ENROLLMENTS,
 
   // The cases that a check passed over because of a limit in docs/promises.md.
-  EXEMPT_SENT_UNDER_A_WRONG_CLOCK,
+
   EXEMPT_LOST_WITH_THE_SENDERS_DISK,
   EXEMPT_CHANNEL_LOST_WITH_A_DISK,
   EXEMPT_ROSTER_CHANGE_LOST_OR_CONCURRENT,

@@ -110,9 +110,6 @@ class SimulatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ST75: a clock jump just before a power loss is classified as downtime",
-      withExceptions = AssertionError.class)
   void clockJumpBeforeAPowerLossEvictsNoMessage() throws InterruptedException {
     seedsOfFixedBugsBreakNoPromise(55043824);
   }

@@ -110,6 +110,7 @@ record GroupReconciler(
 
   private void finishCatchUp(Roster roster) {
     GroupRecord group = roster.group();
+    limitStartTimes(group);
     if (!group.isCatchingUp()) {
       return;
     }
@@ -126,9 +127,10 @@ record GroupReconciler(
       }
     }
     long timeoutSeconds = hasAnswer ? CATCH_UP_SECONDS : UNANSWERED_CATCH_UP_SECONDS;
-    if (awaitsAnswer && Math.abs(clock.getNowSeconds() - group.catchUpSeconds) < timeoutSeconds) {
-      changes.markGroupAt(group.id, group.catchUpSeconds + timeoutSeconds);
-    } else if (hasAnswer || !awaitsAnswer || !roster.isOwned() || !hasUnsignedMember(roster)) {
+    if (awaitsAnswer && isTimerRunning(group, group.catchUpSeconds, timeoutSeconds)) {
+      return;
+    }
+    if (hasAnswer || !awaitsAnswer || !roster.isOwned() || !hasUnsignedMember(roster)) {
       // Without any answer, signing the members anew would conflict with a lost disk's facts.
       group.catchUpSeconds = 0;
       groups.save(group);
@@ -322,14 +324,31 @@ record GroupReconciler(
     if (isProvisional && nowSeconds < group.provisionalSeconds + Device.SILENCE_SECONDS) {
       changes.markGroupAt(group.id, group.provisionalSeconds + Device.SILENCE_SECONDS);
     }
-    if (group.leaveSeconds != 0) {
-      if (Math.abs(nowSeconds - group.leaveSeconds) < KeyRules.LEAVER_SECONDS) {
-        changes.markGroupAt(group.id, group.leaveSeconds + KeyRules.LEAVER_SECONDS);
-      } else {
-        group.leaveSeconds = 0;
-        groups.save(group);
-      }
+    if (group.leaveSeconds != 0
+        && !isTimerRunning(group, group.leaveSeconds, KeyRules.LEAVER_SECONDS)) {
+      group.leaveSeconds = 0;
+      groups.save(group);
     }
+  }
+
+  /** Starts the timers again that a clock ahead has started. */
+  private void limitStartTimes(GroupRecord group) {
+    long seconds = clock.getEstimatedSeconds();
+    long latestSeconds = Math.max(group.catchUpSeconds, group.leaveSeconds);
+    if (clock.isTrusted() && latestSeconds > seconds + NodeClock.BACKWARD_TOLERANCE_SECONDS) {
+      group.catchUpSeconds = Math.min(group.catchUpSeconds, seconds);
+      group.leaveSeconds = Math.min(group.leaveSeconds, seconds);
+      groups.save(group);
+    }
+  }
+
+  /** If so, it marks the group for the timer's end. A jump of the clock does not end the timer. */
+  private boolean isTimerRunning(GroupRecord group, long startSeconds, long timeoutSeconds) {
+    long remainingSeconds = startSeconds + timeoutSeconds - clock.getEstimatedSeconds();
+    if (remainingSeconds > 0) {
+      changes.markGroupAt(group.id, clock.getNowSeconds() + remainingSeconds);
+    }
+    return remainingSeconds > 0;
   }
 
   /** {@code label} is null if damage has lost it. */

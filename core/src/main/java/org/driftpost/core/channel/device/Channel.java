@@ -139,6 +139,8 @@ public abstract class Channel {
   public void resetTimers(long nowSeconds, long limitSeconds) {
     zones.updateDueSeconds = resetBeyond(zones.updateDueSeconds, limitSeconds);
     zones.peerSeconds = resetBeyond(zones.peerSeconds, nowSeconds + Epochs.MAX_FUTURE_SECONDS);
+    zones.settledSeconds = Math.min(zones.settledSeconds, limitSeconds);
+    unansweredSinceSeconds = Math.min(unansweredSinceSeconds, nowSeconds);
     session.keyUpdateDueSeconds =
         resetBeyond(session.keyUpdateDueSeconds, limitSeconds + KeyUpdate.PERIOD_SECONDS);
     if (session.keyUpdate != null) {

@@ -25,7 +25,11 @@ public record Timeouts(
 
   /** Returns a time between {@code minimum} and {@code maximum} privacy delays from now. */
   public long drawDelayedSeconds(double minimum, double maximum) {
-    double factor = minimum + (maximum - minimum) * random.nextDouble();
+    return getDelayedSeconds(minimum + (maximum - minimum) * random.nextDouble());
+  }
+
+  /** Returns the time that is {@code factor} privacy delays from now. */
+  public long getDelayedSeconds(double factor) {
     return clock.getNowSeconds() + (long) (factor * policy.privacyDelaySeconds());
   }
 

@@ -48,7 +48,7 @@ public final class ZoneState {
   boolean isHomeUnconfirmed;
 
   /** Before this time, an update for a home that this node has left again may still arrive. */
-  private long settledSeconds;
+  long settledSeconds;
 
   /** The start of the present wait for an answer, or 0, and the searches since the last answer. */
   long searchStartSeconds;

@@ -116,27 +116,9 @@ public record ListPublisher(
 
   /** Brings the key, its holders and the envelopes up to date, and returns the next deadline. */
   long reconcile(OwnedList list) {
-    long groupId = list.getGroupId();
-    Map<Long, Item> pending = new LinkedHashMap<>();
-    for (Item message : messages.listRunning(groupId)) {
-      boolean isPending =
-          list.findEnvelopes(message.id()) == null
-              ? messages.canShare(message.id())
-              : !list.takeAnswered(message.id())
-                  || !messages.listOutstanding(message.id()).isEmpty();
-      if (isPending) {
-        pending.put(message.id(), message);
-      }
-    }
-
-    Map<Long, Device> members = listMembers(groupId);
-    dropKeyIfExposed(list, members);
-    for (SharedEnvelopes shared : list.listEnvelopes()) {
-      Item message = pending.get(shared.itemId());
-      if (message == null || message.revision() != shared.revision()) {
-        withdraw(list, shared);
-      }
-    }
+    Map<Long, Device> members = listMembers(list.getGroupId());
+    dropWithdrawnDates(list);
+    Map<Long, Item> pending = withdrawObsolete(list, members);
     List<Item> unsealed = new ArrayList<>(pending.values());
     unsealed.removeIf(
         message -> list.findEnvelopes(message.id()) != null || !messages.canShare(message.id()));
@@ -150,6 +132,43 @@ public record ListPublisher(
         .mapToLong(shared -> applyTimeouts(list, shared))
         .min()
         .orElse(Epochs.NEVER);
+  }
+
+  /** Withdraws what must not leave, and returns the pending messages. It seals nothing. */
+  Map<Long, Item> withdrawObsolete(OwnedList list, Map<Long, Device> members) {
+    Map<Long, Item> pending = new LinkedHashMap<>();
+    for (Item message : messages.listRunning(list.getGroupId())) {
+      boolean isPending =
+          list.findEnvelopes(message.id()) == null
+              ? messages.canShare(message.id())
+              : !list.takeAnswered(message.id())
+                  || !messages.listOutstanding(message.id()).isEmpty();
+      if (isPending) {
+        pending.put(message.id(), message);
+      }
+    }
+    dropKeyIfExposed(list, members);
+    for (SharedEnvelopes shared : list.listEnvelopes()) {
+      Item message = pending.get(shared.itemId());
+      if (message == null
+          || message.revision() != shared.revision()
+          || message.endSeconds() != shared.endSeconds()) {
+        withdraw(list, shared);
+      }
+    }
+    return pending;
+  }
+
+  /** After a correction of the clock, no member would open an envelope of a later epoch. */
+  private void dropWithdrawnDates(OwnedList list) {
+    int epoch = Epochs.getEpoch(clock.getNowSeconds());
+    ListKey key = list.getKey();
+    if (key != null && key.chain().keys.getFirstEpoch() > epoch) {
+      dropKey(list, list.listHolders());
+    }
+    list.listEnvelopes().stream()
+        .filter(shared -> shared.epoch() > epoch)
+        .forEach(shared -> withdraw(list, shared));
   }
 
   /** The first key precedes the first message. A later one waits, in case more members leave. */

@@ -282,6 +282,19 @@ public final class Lists implements Traffic, Reconcilable, ListMessages.Coverage
     }
   }
 
+  /** The reconciler marks every list again once the node is ready. */
+  @Override
+  public void withdrawObsolete() {
+    for (long groupId; (groupId = changes.pollList(0)) != DueSet.NONE; ) {
+      OwnedList list = owned.get(groupId);
+      if (list != null) {
+        suspensions.runIsolated(
+            groupId,
+            () -> publisher.withdrawObsolete(list, publisher.listMembers(list.getGroupId())));
+      }
+    }
+  }
+
   private long reconcile(OwnedList list) {
     for (SharedEnvelopes shared : list.listEnvelopes()) {
       if (erasedItemIds.remove(shared.itemId())) {

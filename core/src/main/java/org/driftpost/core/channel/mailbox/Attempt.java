@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param head null in a private message
  * @param finalState its state when the next attempt replaced it; null in the latest
+ * @param withdrawnSeconds its {@code createdSeconds} before a correction of the clock, or 0
  */
 public record Attempt(
     long id,
@@ -19,7 +20,28 @@ public record Attempt(
     long expirySeconds,
     boolean urgent,
     @Nullable GroupHead head,
-    @Nullable State finalState) {
+    @Nullable State finalState,
+    long withdrawnSeconds) {
+  private static final int HAS_WITHDRAWN_DATE = 1 << 8;
+
+  public Attempt(
+      long id,
+      long listNumber,
+      long createdSeconds,
+      long expirySeconds,
+      boolean urgent,
+      @Nullable GroupHead head,
+      @Nullable State finalState) {
+    this(id, listNumber, createdSeconds, expirySeconds, urgent, head, finalState, 0);
+  }
+
+  /** Keeps the TTL, as far as it ends by {@code maxExpirySeconds}. */
+  Attempt withDate(long seconds, long maxExpirySeconds, long newWithdrawnSeconds) {
+    long newExpirySeconds = Math.min(maxExpirySeconds, seconds + expirySeconds - createdSeconds);
+    return new Attempt(
+        id, listNumber, seconds, newExpirySeconds, urgent, head, finalState, newWithdrawnSeconds);
+  }
+
   Attempt finish(State state) {
     return new Attempt(id, listNumber, createdSeconds, expirySeconds, urgent, null, state);
   }
@@ -32,7 +54,12 @@ public record Attempt(
         listNumber - message.position(),
         createdSeconds - message.writtenSeconds(),
         expirySeconds - createdSeconds,
-        (finalState == null ? 0 : finalState.ordinal() + 1) << 1 | (urgent ? 1 : 0));
+        (finalState == null ? 0 : finalState.ordinal() + 1) << 1
+            | (urgent ? 1 : 0)
+            | (withdrawnSeconds == 0 ? 0 : HAS_WITHDRAWN_DATE));
+    if (withdrawnSeconds != 0) {
+      Fields.putVarints(output, withdrawnSeconds);
+    }
     encodeHead(head, output);
   }
 
@@ -42,6 +69,8 @@ public record Attempt(
     long createdSeconds = Fields.getLongVarint(input) + message.writtenSeconds();
     long expirySeconds = Fields.getLongVarint(input) + createdSeconds;
     int code = Fields.getVarint(input);
+    long withdrawnSeconds = (code & HAS_WITHDRAWN_DATE) == 0 ? 0 : Fields.getLongVarint(input);
+    int stateCode = (code & ~HAS_WITHDRAWN_DATE) >>> 1;
     return new Attempt(
         id,
         listNumber,
@@ -49,7 +78,8 @@ public record Attempt(
         expirySeconds,
         (code & 1) != 0,
         decodeHead(input),
-        code >>> 1 == 0 ? null : State.values()[(code >>> 1) - 1]);
+        stateCode == 0 ? null : State.values()[stateCode - 1],
+        withdrawnSeconds);
   }
 
   static void encodeHead(@Nullable GroupHead head, ByteBuffer output) {

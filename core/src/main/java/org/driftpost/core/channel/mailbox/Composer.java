@@ -336,7 +336,7 @@ record Composer(
   }
 
   /** Marks the message and its void for each device that they may be due to. */
-  private void markDue(OutboxEntry entry) {
+  void markDue(OutboxEntry entry) {
     if (entry.isToGroup() && entry.getHeader().sequence() > 0) {
       changes.markList(entry.getConversationId());
       if (entry.getAttempts().size() == 1 && entry.isRunning(clock.getWallSeconds())) {

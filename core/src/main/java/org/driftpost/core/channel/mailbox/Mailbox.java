@@ -29,6 +29,7 @@ public final class Mailbox implements Reconcilable {
   private final HeldMessages held;
   private final MessageReceiver receiver;
   private final Composer composer;
+  private final AttemptDates attemptDates;
   private final Conversations conversations;
   private final MessageCommands commands;
   private final AlarmCommands alarms;
@@ -65,6 +66,7 @@ public final class Mailbox implements Reconcilable {
     composer =
         new Composer(
             store, clock, random, identity, changes, directory, state, orders, outbox, inbox);
+    attemptDates = new AttemptDates(store, clock, outbox, composer);
     MessageViews views =
         new MessageViews(
             store, clock, carrier, devices, directory, state, gaps, inbox, outbox, composer);
@@ -171,6 +173,7 @@ public final class Mailbox implements Reconcilable {
   @Override
   public void runDueTasks() {
     outbox.saveUnsaved();
+    attemptDates.runDueTasks();
     if (state.updateConfirmedDate(clock)) {
       changes.markAllConversations();
     }

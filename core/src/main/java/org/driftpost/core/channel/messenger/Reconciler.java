@@ -180,9 +180,7 @@ public final class Reconciler implements Readiness {
     while (reconcileNextConversation(clock.getNowSeconds())) {
       // Each step may mark further work.
     }
-    if (isReady()) {
-      parts.forEach(Reconcilable::sealDue);
-    }
+    parts.forEach(isReady() ? Reconcilable::sealDue : Reconcilable::withdrawObsolete);
     applyChanges();
   }
 

@@ -12,6 +12,7 @@ import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.store.RecordStore;
@@ -60,9 +61,18 @@ public record Dispatcher(
       if (transmission.sessionId != 0 && !session.sendsOn(transmission.sessionId)) {
         // A device that the new keys replace can open these.
         transmissions.withdrawEnvelopes(transmission);
+      } else if (transmission.sessionId != 0 && isSealedInFuture(transmission)) {
+        transmissions.withdrawEnvelopes(transmission);
+        transmission.timeoutCount = 0;
       }
     }
     sender.requestScan(device);
+  }
+
+  /** The device would find its envelope, and its timers would run, only at the withdrawn date. */
+  private boolean isSealedInFuture(Transmission transmission) {
+    return clock.isTrusted()
+        && transmission.sealedSeconds > clock.getNowSeconds() + Epochs.CLOCK_SKEW_SECONDS;
   }
 
   /** As {@link #reconcileDevice}, for one item. */

@@ -18,6 +18,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.ResetId;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
@@ -78,19 +79,32 @@ public record Maintenance(
     long nowSeconds = clock.getNowSeconds();
     for (Channel channel : channels.getListening()) {
       channel.resetTimers(nowSeconds, nowSeconds + Timeouts.MAX_TIMER_SECONDS);
+      if (channel instanceof Device device) {
+        receipts.handleClockCorrection(device);
+      }
+    }
+    // No carrier takes these. The dispatcher and the lists replace those that hold items.
+    if (dispatcher.carrier().removeOwnEnvelopesAfter(nowSeconds + Envelope.MAX_REMAINING_SECONDS)) {
+      repeatControlPackets();
     }
   }
 
   /** Makes all unacknowledged items and handshakes due, after an erasure of the own envelopes. */
   public void handleErasure() {
+    for (Channel channel : channels.getListening()) {
+      if (channel.findDevice() != null) {
+        dispatcher.resealAll(channel.findDevice());
+      }
+    }
+    repeatControlPackets();
+  }
+
+  private void repeatControlPackets() {
     for (Channel channel : new ArrayList<>(channels.getListening())) {
       Session session = channel.getSession();
       ZoneState zones = channel.getZones();
       session.listCountedChains().forEach(SendChain::forgetMarkers);
       channels.addMarkerCandidate(channel);
-      if (channel.findDevice() != null) {
-        dispatcher.resealAll(channel.findDevice());
-      }
       if (!session.getHandshakes().isEmpty() || zones.isUpdatePending()) {
         session.scheduleHandshakes(0);
         zones.setFirstSearchErased(zones.getSearchCount() == 1);

@@ -13,6 +13,7 @@ import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Replies;
 import org.driftpost.core.channel.device.Timeouts;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.time.NodeClock;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Schedules and collects what this node owes a device: acknowledgments, refusals and replies. */
 public final class Receipts {
   private static final int MAX_RECENT_COUNT = 16;
+
+  /** The longest delay of a receipt that travels alone, in privacy delays. */
+  private static final double MAX_DELAY_FACTOR = Timeouts.RECEIPT_DELAY_FACTOR * 3 / 2;
 
   /** A packet with answers, and the pending acknowledgments among them. */
   public record Filled(Packet packet, int[] acknowledgedIds) {}
@@ -222,12 +226,23 @@ public final class Receipts {
     ledger.recentIds = concatenate(shortIds, ledger.recentIds, MAX_RECENT_COUNT);
   }
 
+  /** Starts the delay again if a clock that was ahead has set its end. */
+  void handleClockCorrection(Device device) {
+    long dueSeconds = device.getReplies().getDueSeconds();
+    if (dueSeconds != Epochs.NEVER && dueSeconds > timeouts.getDelayedSeconds(MAX_DELAY_FACTOR)) {
+      device.getReplies().schedule(drawDueSeconds());
+    }
+  }
+
+  private long drawDueSeconds() {
+    return timeouts.drawDelayedSeconds(Timeouts.RECEIPT_DELAY_FACTOR / 2, MAX_DELAY_FACTOR);
+  }
+
   /** Starts the delay after which a receipt goes out alone, unless one is running. */
   private void schedule(Device device) {
     Replies replies = device.getReplies();
     if (!replies.isReplyPending() && !hasUnsealedAnswer(device)) {
-      double factor = Timeouts.RECEIPT_DELAY_FACTOR;
-      replies.schedule(timeouts.drawDelayedSeconds(factor / 2, factor * 3 / 2));
+      replies.schedule(drawDueSeconds());
     }
     channels.markActive(device, replies.getDueSeconds());
   }

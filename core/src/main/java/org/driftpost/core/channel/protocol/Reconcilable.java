@@ -33,6 +33,9 @@ public interface Reconcilable {
   /** Seals envelopes of its own, after a command and before a round. Cheap if none is due. */
   default void sealDue() {}
 
+  /** Replaces {@link #sealDue} while the node may not send, but still offers its envelopes. */
+  default void withdrawObsolete() {}
+
   /** Called at a start, and when the confirmed time enters another day. */
   default void runDailyTasks() {}
 }

@@ -75,7 +75,7 @@ public final class UnsentResets {
   }
 
   public void runDueTasks() {
-    if (offered.isEmpty() || clock.getNowSeconds() < offeredSeconds + ENCOUNTER_SECONDS) {
+    if (offered.isEmpty() || Math.abs(clock.getNowSeconds() - offeredSeconds) < ENCOUNTER_SECONDS) {
       return;
     }
     Set<PendingHandshake> retracted = new HashSet<>();

@@ -33,6 +33,14 @@ public interface Carrier {
     return 0;
   }
 
+  /**
+   * Withdraws this node's envelopes that expire after {@code seconds}. Returns whether there was
+   * any.
+   */
+  default boolean removeOwnEnvelopesAfter(long seconds) {
+    return false;
+  }
+
   /** Withdraws an envelope of this node. Does nothing if the node no longer holds it. */
   void removeOwnEnvelope(long address);
 

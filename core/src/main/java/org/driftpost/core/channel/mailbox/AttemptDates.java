@@ -1,0 +1,108 @@
+package org.driftpost.core.channel.mailbox;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.channel.protocol.Scheduler;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.MessageHeader;
+import org.driftpost.core.time.NodeClock;
+
+/**
+ * Dates the pending messages back that a clock far ahead has dated, because their recipients ignore
+ * them. The correction may itself be the mistake, so it is undone if the clock jumps to the
+ * withdrawn date again. Every method only stages.
+ */
+final class AttemptDates {
+  /** A recipient whose clock is behind by the usual skew accepts this lead. */
+  private static final int MAX_LEAD_SECONDS = Epochs.MAX_FUTURE_SECONDS - Epochs.CLOCK_SKEW_SECONDS;
+
+  /** More than a new date adds to a record. */
+  private static final int GROWTH_BYTES = 32;
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Outbox outbox;
+  private final Composer composer;
+  private long scanSeconds;
+  private int scanIntervalSeconds;
+
+  AttemptDates(ChannelStore store, NodeClock clock, Outbox outbox, Composer composer) {
+    this.store = store;
+    this.clock = clock;
+    this.outbox = outbox;
+    this.composer = composer;
+  }
+
+  /** Needs a trusted clock. Cheap unless the clock has moved by hours since the last scan. */
+  void runDueTasks() {
+    long nowSeconds = clock.getWallSeconds();
+    if (Math.abs(nowSeconds - scanSeconds) < scanIntervalSeconds) {
+      return;
+    }
+    List<OutboxEntry> entries = outbox.listAllRunning();
+    entries.removeIf(entry -> !isInFuture(entry.getLatest()) && !hasClockReturned(entry));
+    entries.sort(Comparator.comparingLong(OutboxEntry::getListNumber).reversed());
+    Map<Long, Long> secondsByTeam = new HashMap<>();
+    boolean isComplete = true;
+    for (OutboxEntry entry : entries) {
+      store.commitIfStagingIsFull();
+      if (!store.reserveSpace(entry.getRecordBytes(store) + GROWTH_BYTES)) {
+        isComplete = false;
+      } else if (!isInFuture(entry.getLatest())) {
+        restoreDate(entry);
+      } else if (entry.getHeader().sequence() == 0) {
+        // A team's messages have no number, so their seconds keep them in order.
+        long seconds = secondsByTeam.getOrDefault(entry.getConversationId(), nowSeconds) - 1;
+        secondsByTeam.put(entry.getConversationId(), seconds);
+        correctDate(entry, seconds);
+      } else {
+        correctDate(entry, nowSeconds);
+      }
+    }
+    scanSeconds = nowSeconds;
+    scanIntervalSeconds = isComplete ? Epochs.CLOCK_SKEW_SECONDS : Scheduler.RETRY_SECONDS;
+  }
+
+  private boolean isInFuture(Attempt attempt) {
+    return attempt.createdSeconds() > clock.getWallSeconds() + MAX_LEAD_SECONDS;
+  }
+
+  /** Returns whether the wall clock, but not the uptime, has reached the withdrawn date. */
+  private boolean hasClockReturned(OutboxEntry entry) {
+    long seconds = entry.getLatest().withdrawnSeconds() - Epochs.CLOCK_SKEW_SECONDS;
+    return clock.getConfirmedSeconds() < seconds && seconds <= clock.getWallSeconds();
+  }
+
+  private void correctDate(OutboxEntry entry, long seconds) {
+    Attempt attempt = entry.getLatest();
+    save(
+        entry,
+        Math.min(entry.getHeader().writtenSeconds(), seconds),
+        seconds,
+        Math.max(attempt.withdrawnSeconds(), attempt.createdSeconds()));
+  }
+
+  /** A recipient may remember the ID by the corrected time of writing, which then has to stay. */
+  private void restoreDate(OutboxEntry entry) {
+    Attempt attempt = entry.getLatest();
+    long writtenSeconds = entry.getHeader().writtenSeconds();
+    long seconds = attempt.withdrawnSeconds();
+    if (!entry.hasEverLeft() && writtenSeconds == attempt.createdSeconds()) {
+      save(entry, seconds, seconds, 0);
+    } else if (seconds < writtenSeconds + MessageHeader.MAX_AGE_SECONDS) {
+      save(entry, writtenSeconds, seconds, 0);
+    }
+  }
+
+  private void save(OutboxEntry entry, long writtenSeconds, long seconds, long withdrawnSeconds) {
+    long maxExpirySeconds = writtenSeconds + MessageHeader.MAX_AGE_SECONDS;
+    entry.setDates(
+        writtenSeconds, entry.getLatest().withDate(seconds, maxExpirySeconds, withdrawnSeconds));
+    outbox.saveBody(entry, entry.readText(store));
+    outbox.saveProgress(entry);
+    composer.markDue(entry);
+  }
+}

@@ -1,0 +1,141 @@
+package org.driftpost.core.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.SentMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Alice's date is wrong for a moment, and nothing waits for that date after the correction. */
+class WithdrawnDateTest extends GroupFixture {
+  @ParameterizedTest
+  @CsvSource({"1, false", "365, false", "365, true"})
+  void removalThatWasSealedUnderALateDateArrives(int dayCount, boolean restarts) {
+    TestEndpoint ben = addContact("ben");
+    addContact("cai");
+    createGroup(false, "ben", "cai");
+    stepDate(dayCount);
+    setMembers("ben");
+    alice.takeEnvelopes();
+    clock.setWallMillis(clock.getWallMillis() - dayCount * 1000L * DAY_SECONDS);
+    if (restarts) {
+      alice.restart();
+    }
+    exchangeAll(1);
+    assertThat(listMemberNames(ben)).doesNotContain("cai");
+  }
+
+  @Test
+  void longLivedMessageThatWasSealedAgainUnderALateDateArrives() {
+    TestEndpoint ben = addContact("ben");
+    alice.getMessenger().send("ben", "text".getBytes(UTF_8), 14 * DAY_SECONDS, null);
+    stepDate(10);
+    alice.takeEnvelopes();
+    stepDate(-10);
+    exchangeAll(1);
+    assertThat(ben.receiveTexts()).containsExactly("text");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, false", "365, false", "1, true", "3, true", "365, true"})
+  void messagesThatWereWrittenUnderALateDateArriveInOrder(int dayCount, boolean isList) {
+    TestEndpoint ben = addContact("ben");
+    createGroup(isList, "ben");
+    stepDate(dayCount);
+    long privateId = alice.send("ben", "private");
+    List<String> texts = List.of("1", "2", "3", "4");
+    texts.forEach(text -> alice.send("group", text));
+    alice.takeEnvelopes();
+    stepDate(-dayCount);
+    alice.restart();
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeConversation(ben, "group")).isEqualTo(texts);
+    assertThat(describeConversation(ben, "alice")).containsExactly("private");
+    assertThat(listPossibleDuplicates(ben)).isEmpty();
+    assertThat(getState(alice, privateId)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  void messageThatWasWrittenUnderALateDateExpiresAfterItsTtl() {
+    addContact("ben");
+    stepDate(40);
+    long messageId = alice.send("ben", "text");
+    stepDate(-40);
+    for (int day = 0; day < 42; day++) {
+      clock.advanceSeconds(DAY_SECONDS);
+      alice.takeEnvelopes();
+      SentMessage sent = alice.getMessenger().findSentMessage(messageId);
+      assertThat(sent != null && sent.state() == SentMessage.State.SENT).isEqualTo(day < 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dateThatIsSetBackByMistakeEndsNoMessage(boolean hasLeft) {
+    TestEndpoint ben = addContact("ben");
+    clock.setWallMillis(clock.getWallMillis() + 10_000L * DAY_SECONDS);
+    alice.restart();
+    alice.send("ben", "text");
+    stepDate(-8);
+    if (hasLeft) {
+      alice.takeEnvelopes();
+    }
+    alice.restart();
+    stepDate(8);
+    exchangeAll(1);
+    assertThat(ben.receiveTexts()).containsExactly("text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listMessageThatEndsUnderAnUntrustedClockNeverLeaves(boolean isDeleted) {
+    addContact("ben");
+    createGroup(true, "ben");
+    long messageId = alice.send("group", "text");
+    assertThat(alice.envelopes).isNotEmpty();
+    stepDate(-3650);
+    if (isDeleted) {
+      alice.getMessenger().deleteMessage(messageId);
+    } else {
+      alice.getMessenger().cancelMessage(messageId);
+    }
+    assertThat(alice.envelopes).isEmpty();
+  }
+
+  @Test
+  void receiptThatWasScheduledUnderALateDateLeavesInTime() {
+    TestEndpoint ben = addContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+    long messageId = ben.send("alice", "text");
+    List<byte[]> envelopes = ben.takeEnvelopes();
+    stepDate(2);
+    alice.fetch(envelopes);
+    stepDate(-2);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(getState(ben, messageId)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  void lateDateDoesNotEndTheWaitOfARestoredMember() {
+    TestEndpoint ben = addContact("ben");
+    createGroup(false, "ben");
+    restore(ben, ben.storage.copy());
+    ben.runDueTasks();
+    stepDate(5);
+    ben.runDueTasks();
+    stepDate(-5);
+    long messageId = ben.send("group", "text");
+    ben.takeEnvelopes();
+    assertThat(getState(ben, messageId)).isEqualTo(SentMessage.State.QUEUED);
+  }
+
+  private void stepDate(int dayCount) {
+    alice.runDueTasks();
+    clock.setWallMillis(clock.getWallMillis() + dayCount * 1000L * DAY_SECONDS);
+    alice.runDueTasks();
+  }
+}
