@@ -6,7 +6,7 @@
 
 **Cause.** The attempt kept its times, and a recipient ignores an attempt from over 2 days ahead.
 
-**Fix.** `AttemptDates` gives a pending attempt from over 45 h ahead the present time and its whole TTL, under the same ID. A team's messages get consecutive seconds, which keeps their order.
+**Fix.** `AttemptDates` gives a pending attempt from over 45 h ahead the present time and its whole TTL, under the same ID. A team's message also takes a new position. My first attempt gave them consecutive earlier seconds, and the simulator showed them before messages that preceded them.
 The attempt stores the withdrawn date. If the clock jumps to it again, the correction was the mistake, and the attempt gets that date back.
 
 **Cost.** One rewrite of the message's record, which grows by 6 bytes; a scan of the pending messages every 3 h. On a full disk the new date waits for space.

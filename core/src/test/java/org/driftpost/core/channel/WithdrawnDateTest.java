@@ -1,5 +1,9 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.testing.MemoryStorage;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,15 +49,16 @@ class WithdrawnDateTest extends GroupFixture {
   void messagesThatWereWrittenUnderALateDateArriveInOrder(int dayCount, boolean isList) {
     TestEndpoint ben = addContact("ben");
     createGroup(isList, "ben");
+    alice.send("group", "0");
     stepDate(dayCount);
     long privateId = alice.send("ben", "private");
-    List<String> texts = List.of("1", "2", "3", "4");
-    texts.forEach(text -> alice.send("group", text));
-    alice.takeEnvelopes();
-    stepDate(-dayCount);
+    List.of("1", "2", "3", "4").forEach(text -> alice.send("group", text));
+ inFlight.addAll(alice.takeEnvelopes());
+ stepDate(-dayCount);
     alice.restart();
+    alice.send("group", "5");
     exchangeAll(RECEIPT_HOURS);
-    assertThat(describeConversation(ben, "group")).isEqualTo(texts);
+    assertThat(describeConversation(ben, "group")).containsExactly("0", "1", "2", "3", "4", "5");
     assertThat(describeConversation(ben, "alice")).containsExactly("private");
     assertThat(listPossibleDuplicates(ben)).isEmpty();
     assertThat(getState(alice, privateId)).isEqualTo(SentMessage.State.DELIVERED);
@@ -131,6 +136,23 @@ class WithdrawnDateTest extends GroupFixture {
     long messageId = ben.send("group", "text");
     ben.takeEnvelopes();
     assertThat(getState(ben, messageId)).isEqualTo(SentMessage.State.QUEUED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CK4: the backup lacks the order key that the late date has set",
+      withExceptions = AssertionError.class)
+  void messageAfterARestoreFollowsOneFromALateDate() {
+    TestEndpoint ben = addContact("ben");
+    MemoryStorage backup = alice.storage.copy();
+    stepDate(40);
+    alice.send("ben", "first");
+    stepDate(-40);
+    exchangeAll(1);
+    restore(alice, backup);
+    alice.send("ben", "second");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeConversation(ben, "alice")).containsExactly("first", "second");
   }
 
   private void stepDate(int dayCount) {

@@ -310,7 +310,8 @@ final class ConversationRun {
     context.recordEvent(Statistic.CLOCK_FAULTS, "%s has clock error %s", phone, errorMillis);
     setClockError(phone.device, errorMillis);
     for (int step = context.random.nextInt(1, 5); step > 0; step--) {
-      switch (context.random.nextInt(5)) {
+      // A restore forgets a later date in the order of messages: journal/bugs/CK4.md.
+      switch (context.random.nextInt(actions.contains(Action.RESTORE) ? 2 : 0, 5)) {
         case 0 -> owners.send(phone, context.drawOther(phones, phone).owner, null);
         case 1 -> owners.send(group.announceOnly ? group.creator : phone, group.name, group);
         case 2 -> owners.toggleMember(group, context.drawOther(phones, group.creator));

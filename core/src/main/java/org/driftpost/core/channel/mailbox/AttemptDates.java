@@ -43,22 +43,20 @@ final class AttemptDates {
       return;
     }
     List<OutboxEntry> entries = outbox.listAllRunning();
-    entries.removeIf(entry -> !isInFuture(entry.getLatest()) && !hasClockReturned(entry));
-    entries.sort(Comparator.comparingLong(OutboxEntry::getListNumber).reversed());
-    Map<Long, Long> secondsByTeam = new HashMap<>();
+    entries.removeIf(entry -> !isInFuture(entry.getLatest().createdSeconds()) && !hasClockReturned(entry));
+    entries.sort(Comparator.comparingLong(OutboxEntry::getListNumber));
+ Map<Long, Long> keysByTeam = new HashMap<>();
     boolean isComplete = true;
     for (OutboxEntry entry : entries) {
       store.commitIfStagingIsFull();
       if (!store.reserveSpace(entry.getRecordBytes(store) + GROWTH_BYTES)) {
         isComplete = false;
-      } else if (!isInFuture(entry.getLatest())) {
+      } else if (!isInFuture(entry.getLatest().createdSeconds())) {
         restoreDate(entry);
-      } else if (entry.getHeader().sequence() == 0) {
-        // A team's messages have no number, so their seconds keep them in order.
-        long seconds = secondsByTeam.getOrDefault(entry.getConversationId(), nowSeconds) - 1;
-        secondsByTeam.put(entry.getConversationId(), seconds);
-        correctDate(entry, seconds);
       } else {
+        if (entry.getHeader().sequence() == 0 && isInFuture(entry.getHeader().writtenSeconds())) {
+          correctTeamOrder(entry, keysByTeam);
+        }
         correctDate(entry, nowSeconds);
       }
     }
@@ -66,14 +64,30 @@ final class AttemptDates {
     scanIntervalSeconds = isComplete ? Epochs.CLOCK_SKEW_SECONDS : Scheduler.RETRY_SECONDS;
   }
 
-  private boolean isInFuture(Attempt attempt) {
-    return attempt.createdSeconds() > clock.getWallSeconds() + MAX_LEAD_SECONDS;
+  private boolean isInFuture(long seconds) { return seconds > clock.getWallSeconds() + MAX_LEAD_SECONDS;
   }
 
   /** Returns whether the wall clock, but not the uptime, has reached the withdrawn date. */
   private boolean hasClockReturned(OutboxEntry entry) {
     long seconds = entry.getLatest().withdrawnSeconds() - Epochs.CLOCK_SKEW_SECONDS;
     return clock.getConfirmedSeconds() < seconds && seconds <= clock.getWallSeconds();
+  }
+
+  /** A packet states a team's position relative to the time of writing, so it moves with that. */
+  private void correctTeamOrder(OutboxEntry entry, Map<Long, Long> keysByTeam) {
+    long teamId = entry.getConversationId();
+    long latestKey = keysByTeam.computeIfAbsent(teamId, this::findLatestPresentKey);
+    long orderKey = composer.takeTeamKey(teamId, latestKey, clock.getWallSeconds());
+    keysByTeam.put(teamId, orderKey);
+    entry.setOrderKey(orderKey);
+  }
+
+  private long findLatestPresentKey(long teamId) {
+    return outbox.listMessages(teamId).stream()
+        .map(OutboxEntry::getHeader)
+        .filter(header -> !isInFuture(header.writtenSeconds()))
+        .mapToLong(OutboxEntry.Header::orderKey)
+        .reduce(0, Math::max);
   }
 
   private void correctDate(OutboxEntry entry, long seconds) {

@@ -109,12 +109,7 @@ record Composer(
       orderKey = stream.takeOrderKey(orders.getLatestKey(id), nowSeconds);
       orders.save(id, orderKey);
     } else {
-      long lostDiskKey = TeamOrder.getKeyAfter(identity.getRestoreSeconds());
-      long latestKey =
-          Math.max(lostDiskKey, Math.max(orders.getLatestKey(id), inbox.getLatestKey(id)));
-      orderKey =
-          TeamOrder.selectKey(latestKey, nowSeconds, Device.computeId(identity.getPublicKey()));
-      orders.save(id, orderKey);
+      orderKey = takeTeamKey(id, orders.getLatestKey(id), nowSeconds);
       int offset = TeamOrder.computeOffset(orderKey, nowSeconds);
       group = new GroupOption(directory.getBindHash(id), 0, offset);
     }
@@ -133,6 +128,16 @@ record Composer(
         state.takeListNumber(),
         OutboxEntry.ALWAYS_RECOGNIZED,
         true);
+  }
+
+  /** Takes the team's position after {@code latestOwnKey} and the received messages. */
+  long takeTeamKey(long teamId, long latestOwnKey, long nowSeconds) {
+    long lostDiskKey = TeamOrder.getKeyAfter(identity.getRestoreSeconds());
+    long latestKey = Math.max(lostDiskKey, Math.max(latestOwnKey, inbox.getLatestKey(teamId)));
+    long orderKey =
+        TeamOrder.selectKey(latestKey, nowSeconds, Device.computeId(identity.getPublicKey()));
+    orders.save(teamId, orderKey);
+    return orderKey;
   }
 
   /** Returns the ID of the attempt that follows {@code row}, which it adds if there is none. */
