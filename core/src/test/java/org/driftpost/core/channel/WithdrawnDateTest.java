@@ -1,18 +1,17 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.testing.MemoryStorage;
-
-import org.junitpioneer.jupiter.ExpectedToFail;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alice's date is wrong for a moment, and nothing waits for that date after the correction. */
 class WithdrawnDateTest extends GroupFixture {
@@ -53,8 +52,8 @@ class WithdrawnDateTest extends GroupFixture {
     stepDate(dayCount);
     long privateId = alice.send("ben", "private");
     List.of("1", "2", "3", "4").forEach(text -> alice.send("group", text));
- inFlight.addAll(alice.takeEnvelopes());
- stepDate(-dayCount);
+    inFlight.addAll(alice.takeEnvelopes());
+    stepDate(-dayCount);
     alice.restart();
     alice.send("group", "5");
     exchangeAll(RECEIPT_HOURS);
@@ -153,6 +152,30 @@ class WithdrawnDateTest extends GroupFixture {
     alice.send("ben", "second");
     exchangeAll(RECEIPT_HOURS);
     assertThat(describeConversation(ben, "alice")).containsExactly("first", "second");
+  }
+
+  @Test
+  void secondInvitationConnectsAfterAHandshakeFromALateDate() {
+    SettableClock bobClock = new SettableClock(clock.getWallMillis());
+    bob = new TestEndpoint(bobClock, NETWORK, 2);
+    acceptInvitation();
+    bob.fetch(alice.takeEnvelopes());
+    bobClock.setWallMillis(clock.getWallMillis() + 18_000L * HOUR_SECONDS);
+    alice.fetch(bob.takeEnvelopes());
+    bobClock.setWallMillis(clock.getWallMillis());
+    bob.fetch(alice.takeEnvelopes());
+
+    alice.getMessenger().acceptInvitation("bob2", bob.getMessenger().createInvitation("alice2"));
+    for (int round = 0; round < 4; round++) {
+      clock.advanceSeconds(60);
+      bobClock.advanceSeconds(60);
+      bob.fetch(alice.takeEnvelopes());
+      alice.fetch(bob.takeEnvelopes());
+    }
+    bob.send(bob.getMessenger().listContacts().get(0).name(), "text");
+    alice.fetch(bob.takeEnvelopes());
+
+    assertThat(alice.receiveAllTexts()).containsExactly("text");
   }
 
   private void stepDate(int dayCount) {

@@ -43,9 +43,10 @@ final class AttemptDates {
       return;
     }
     List<OutboxEntry> entries = outbox.listAllRunning();
-    entries.removeIf(entry -> !isInFuture(entry.getLatest().createdSeconds()) && !hasClockReturned(entry));
+    entries.removeIf(
+        entry -> !isInFuture(entry.getLatest().createdSeconds()) && !hasClockReturned(entry));
     entries.sort(Comparator.comparingLong(OutboxEntry::getListNumber));
- Map<Long, Long> keysByTeam = new HashMap<>();
+    Map<Long, Long> keysByTeam = new HashMap<>();
     boolean isComplete = true;
     for (OutboxEntry entry : entries) {
       store.commitIfStagingIsFull();
@@ -64,7 +65,8 @@ final class AttemptDates {
     scanIntervalSeconds = isComplete ? Epochs.CLOCK_SKEW_SECONDS : Scheduler.RETRY_SECONDS;
   }
 
-  private boolean isInFuture(long seconds) { return seconds > clock.getWallSeconds() + MAX_LEAD_SECONDS;
+  private boolean isInFuture(long seconds) {
+    return seconds > clock.getWallSeconds() + MAX_LEAD_SECONDS;
   }
 
   /** Returns whether the wall clock, but not the uptime, has reached the withdrawn date. */

@@ -12,6 +12,7 @@ import org.driftpost.core.channel.device.PendingHandshake;
 import org.driftpost.core.channel.device.PendingInvitation;
 import org.driftpost.core.channel.device.ReceiveChain;
 import org.driftpost.core.channel.device.Session;
+import org.driftpost.core.channel.device.ZoneState;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Initiation;
@@ -78,14 +79,18 @@ public record HandshakeHandler(
     return isApplied;
   }
 
-  /** An inviter that has used another session since its answer no longer has this one. */
-  private static boolean isOutdatedAnswer(
+  /**
+   * An inviter that has used another session since its answer no longer has this one. A use that is
+   * dated in the future does not show that, because that clock may have been corrected.
+   */
+  private boolean isOutdatedAnswer(
       PendingInvitation invitation, ReceiveChain chain, Packet packet) {
     Device device = invitation.findDevice();
     return (chain.kind == ReceiveChain.Kind.REPLY || chain.kind == ReceiveChain.Kind.RECOVERY)
         && device != null
         && device.hasKeys()
-        && device.getZones().getPeerSeconds() > packet.sealedSeconds();
+        && device.getZones().getPeerSeconds() > packet.sealedSeconds()
+        && device.getZones().getPeerSeconds() <= clock.getNowSeconds() + ZoneState.MAX_LEAD_SECONDS;
   }
 
   private void passKeys(PendingInvitation invitation, Packet packet) {
@@ -101,14 +106,15 @@ public record HandshakeHandler(
     boolean isAmbiguous =
         !isInviter
             && device.hasKeys()
-            && device.getZones().getPeerSeconds() == packet.sealedSeconds()
-            && invitation.hasOverlappedHandshake();
+            && (device.getZones().getPeerSeconds() > packet.sealedSeconds()
+                || (device.getZones().getPeerSeconds() == packet.sealedSeconds()
+                    && invitation.hasOverlappedHandshake()));
     invitations.passKeys(invitation);
     if (isInviter && mayHaveCrossed && session.getState() == Session.State.ANSWERED) {
       // The device may have given this handshake up for one that crossed it.
       handshaker.queueProbe(session);
     } else if (isAmbiguous) {
-      // The device used both sessions within one second. A reset shows whether it has this one.
+      // The times do not order the two sessions. A reset shows whether the device has this one.
       handshaker.startRecovery(session);
     }
   }
