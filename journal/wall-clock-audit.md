@@ -9,7 +9,7 @@ Every call in `core` of a clock's getter was therefore read, with two questions:
 
 | Use | Clock | Under a wrong date | Change |
 |---|---|---|---|
-| Erasure of keys, carried copies, relay blocks, held messages, acknowledgments; the retention | Confirmed | Nothing for 72 h | None; [K17](bugs/K17.md) for a date that lasts |
+| Erasure of keys, carried copies, relay blocks, held messages, acknowledgments; the retention | Confirmed | Nothing for 72 h | [K17](bugs/K17.md): pending and unread messages wait for uptime |
 | Eviction from a full inbox or outbox | Confirmed and downtime | Erased pending and unread messages | [ST75](bugs/ST75.md) |
 | Sweep of worthless copies | Wall | Erased the cache | [TR9](bugs/TR9.md) |
 | A hub's queues | Wall | Erased them | [CK1](bugs/CK1.md) |

@@ -11,3 +11,14 @@
 **Cost.** None.
 
 **Test.** `NodeClockTest.bootWithAWrongYearConfirmsNothingForWeeks`, `PowerOffTest.dateThatIsSetTooLateEvictsNothingFromAFullOutbox`
+
+## Second attempt, in 0.6.0
+
+The argument above holds for keys and carried envelopes, which must go, but not for pending and unread messages, which can wait for uptime.
+`PendingLeads` now remembers a confirmed lead for 33 days of uptime. `NodeClock.getEvictionSeconds` takes a lifetime, and omits every lead that is younger. So no message needs a field of its own.
+
+**Cost.** A device that is on for 8 hours a day keeps an unread message for 99 days, not about 40. Its clock record grows by up to 12 entries of 17 bytes.
+
+**What remains.** A date that lasts still erases keys, which a reset replaces, carried copies, and read history. `receive` skips a message while the date says that it has expired; `inbox` lists it.
+
+**Test.** `PowerOffTest.lateDateThatIsConfirmedErasesNoUnreadAndNoPendingMessage`

@@ -22,11 +22,11 @@ In both seeds the running node detected a jump and staged its clock record, but 
 | Evict by the confirmed time only | After real downtime, an outbox full of expired messages refuses sends for up to 72 hours of uptime |
 | Commit the clock record as soon as a jump is detected | It shortens the interval, but a power loss during that commit, or a jump while the device is off, has the same result |
 
-**Fix in 0.6.0.** The first option: `getEvictionSeconds` ignores unconfirmed downtime. The earlier reasoning assumed that a refusal is forbidden, but an acknowledged message ranks above a new one.
+**Fix in 0.6.0.** The first option: `getEvictionSeconds` counts downtime, like a jump, only once it has lasted for the message's TTL in uptime. The earlier reasoning assumed that a refusal is forbidden, but an acknowledged message ranks above a new one.
 The same holds for unread messages in a full inbox.
 
-**Cost.** [SE6](SE6.md) returns for 73 hours of uptime: after a long power-off, an outbox that is full of expired messages refuses sends, and an inbox that is full of unread ones defers new messages, unless the owner deletes or reads some. Alarms have their reserves.
-Two tests of `PowerOffTest` demanded the eviction, and now demand the refusal, and the eviction after the confirmation.
+**Cost.** [SE6](SE6.md) returns: after a long power-off, an outbox that is full of expired messages refuses sends for their TTL, and an inbox that is full of unread ones defers new messages for their retention, unless the owner deletes or reads some. Alarms have their reserves.
+Two tests of `PowerOffTest` demanded the eviction, and now demand the refusal, and the eviction after that uptime.
 
 **Tests.** `PowerOffTest.startWithALateDateEvictsNothingFromAFullOutbox`, `OutboxCheckerTest.fullOutboxKeepsAMessageAfterAClockJumpAndAFailedCommit`, two reload tests in `NodeClockTest`, and seed 55033342 in `SimulatorTest`.
 `SimulatorTest.clockJumpBeforeAPowerLossEvictsNoMessage` runs seed 55043824.

@@ -132,6 +132,7 @@ public final class NodeClock {
       confirmedMillis = Math.max(estimatedMillis - elapsedMillis / DRIFT_DIVISOR, wallMillis);
       setRevocableMillis(Math.max(0, revocableMillis + confirmedMillis - estimatedMillis));
       leads.limitTo(0);
+      leads.addUptime(elapsedMillis);
     } else {
       confirmedMillis = estimatedMillis;
       if (trusted) {
@@ -184,13 +185,15 @@ public final class NodeClock {
   }
 
   /**
-   * Returns the time by which a full mailbox frees space: the confirmed time and the jumps before
-   * the last 72 hours of uptime. Even a wrong one ends no message early, since a message from
-   * before it is past its TTL, and a later one has the jump in its expiry. Unconfirmed downtime
-   * does not count, because a start under a wrong date looks the same.
+   * Returns the time by which a pending or an unread message with {@code lifetimeSeconds} may be
+   * erased. It has only the leads that have lasted that long, or for 33 days, in uptime. So even a
+   * wrong one ends no message early: an earlier message is past its lifetime, and a later one has
+   * the lead in its dates. Downtime counts as any lead, because a wrong date at a start looks the
+   * same.
    */
-  public long getEvictionSeconds() {
-    return Math.min((confirmedMillis + leads.getOldJumpMillis()) / 1000, getWallSeconds());
+  public long getEvictionSeconds(long lifetimeSeconds) {
+    long millis = confirmedMillis + leads.getOffsetMillis(lifetimeSeconds * 1000);
+    return Math.min(millis / 1000, getWallSeconds());
   }
 
   /** Returns the latest time that both uptime and the wall clock have reached. */
@@ -226,6 +229,7 @@ public final class NodeClock {
   }
 
   private void acceptWallClock(long newRevocableMillis) {
+    leads.withdrawConfirmed(confirmedMillis - wallMillis);
     confirmedMillis = wallMillis;
     leads.limitTo(0);
     setRevocableMillis(newRevocableMillis);

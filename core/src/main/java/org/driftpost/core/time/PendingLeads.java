@@ -7,12 +7,21 @@ import java.util.List;
 
 /**
  * The parts of the wall clock's lead that uptime has yet to confirm. Each part has its own period,
- * so a device that is switched off daily lags only by the gaps within its last period of uptime.
+ * so a device that is switched off daily lags only by the gaps within its last period of uptime. A
+ * confirmed part may still be wrong, and is remembered for {@link #HISTORY_MILLIS}.
  */
 final class PendingLeads {
   private static final long HOUR_MILLIS = 3_600_000;
 
-  /** The longest message lifetime: whatever preceded the jump has expired by then anyway. */
+  /** The default retention, which exceeds the longest TTL. */
+  private static final long HISTORY_MILLIS = 33 * 24 * HOUR_MILLIS;
+
+  /** The confirmed parts of this many hours are merged, which bounds the record. */
+  private static final int HISTORY_MERGE_HOURS = 72;
+
+  private static final byte CONFIRMED_CODE = 2;
+
+  /** The longest envelope lifetime: whatever preceded the jump has expired by then anyway. */
   private static final long MIN_CONFIRMATION_MILLIS = 72 * HOUR_MILLIS;
 
   private static final long MAX_CONFIRMATION_MILLIS = 30 * 24 * HOUR_MILLIS;
@@ -24,12 +33,20 @@ final class PendingLeads {
 
   /**
    * {@code dueHour} is the uptime that confirms it, and {@code expiryHour} the uptime by which
-   * every message that preceded it has expired.
+   * every envelope that preceded it has expired.
    */
-  private record Part(int dueHour, int expiryHour, boolean isDowntime, long leadMillis) {}
+  private record Part(int dueHour, int expiryHour, boolean isDowntime, long leadMillis) {
+    /** Returns the latest uptime at which it can have arisen. */
+    long getStartMillis() {
+      return expiryHour * HOUR_MILLIS - MIN_CONFIRMATION_MILLIS;
+    }
+  }
 
   /** By due hour. */
   private final List<Part> parts = new ArrayList<>(0);
+
+  /** In the order of their confirmation. */
+  private final List<Part> confirmedParts = new ArrayList<>(0);
 
   private long uptimeMillis;
   private long totalMillis;
@@ -44,15 +61,54 @@ final class PendingLeads {
     return downtimeMillis;
   }
 
-  /** Returns the part of the lead from jumps that are older than the longest message lifetime. */
-  long getOldJumpMillis() {
-    long jumpMillis = 0;
+  /**
+   * Returns what the confirmed time lacks of the leads that are {@code ageMillis} of uptime old,
+   * less what it has of the younger ones.
+   */
+  long getOffsetMillis(long ageMillis) {
+    long latestStartMillis = uptimeMillis - Math.min(ageMillis, HISTORY_MILLIS);
+    long offsetMillis = 0;
     for (Part part : parts) {
-      if (!part.isDowntime && part.expiryHour * HOUR_MILLIS <= uptimeMillis) {
-        jumpMillis += part.leadMillis;
+      offsetMillis += part.getStartMillis() <= latestStartMillis ? part.leadMillis : 0;
+    }
+    for (Part part : confirmedParts) {
+      offsetMillis -= part.getStartMillis() <= latestStartMillis ? 0 : part.leadMillis;
+    }
+    return offsetMillis;
+  }
+
+  /** Follows a correction of the confirmed time by {@code millis}. The latest parts go first. */
+  void withdrawConfirmed(long millis) {
+    for (long restMillis = millis; restMillis > 0 && !confirmedParts.isEmpty(); ) {
+      Part part = confirmedParts.remove(confirmedParts.size() - 1);
+      restMillis -= part.leadMillis;
+      if (restMillis < 0) {
+        confirmedParts.add(new Part(part.dueHour, part.expiryHour, false, -restMillis));
       }
     }
-    return jumpMillis;
+  }
+
+  private void addConfirmedPart(Part added) {
+    int lastIndex = confirmedParts.size() - 1;
+    Part last = lastIndex < 0 ? null : confirmedParts.get(lastIndex);
+    if (last != null && added.dueHour < last.dueHour + HISTORY_MERGE_HOURS) {
+      int expiryHour = Math.max(last.expiryHour, added.expiryHour);
+      confirmedParts.set(
+          lastIndex, new Part(last.dueHour, expiryHour, false, last.leadMillis + added.leadMillis));
+    } else {
+      confirmedParts.add(added);
+    }
+  }
+
+  private void resetUptimeIfEmpty() {
+    uptimeMillis = parts.isEmpty() && confirmedParts.isEmpty() ? 0 : uptimeMillis;
+  }
+
+  /** Counts {@code elapsedMillis} of uptime. */
+  void addUptime(long elapsedMillis) {
+    uptimeMillis += elapsedMillis;
+    confirmedParts.removeIf(part -> part.getStartMillis() + HISTORY_MILLIS <= uptimeMillis);
+    resetUptimeIfEmpty();
   }
 
   void addLead(long leadMillis, boolean afterGap) {
@@ -87,37 +143,48 @@ final class PendingLeads {
         addPart(new Part(dueHour, part.expiryHour, part.isDowntime, restMillis));
       }
     }
-    uptimeMillis = parts.isEmpty() ? 0 : uptimeMillis;
+    resetUptimeIfEmpty();
   }
 
   /** Counts {@code elapsedMillis} of uptime, and removes and returns the lead that it confirms. */
   long takeConfirmedMillis(long elapsedMillis) {
-    uptimeMillis += elapsedMillis;
+    addUptime(elapsedMillis);
     long confirmedMillis = 0;
     while (!parts.isEmpty() && parts.get(0).dueHour * HOUR_MILLIS <= uptimeMillis) {
-      confirmedMillis += removePart(0).leadMillis;
+      Part part = removePart(0);
+      confirmedMillis += part.leadMillis;
+      addConfirmedPart(part);
     }
-    uptimeMillis = parts.isEmpty() ? 0 : uptimeMillis;
     return confirmedMillis;
   }
 
   int getEncodedBytes() {
-    return Long.BYTES + parts.size() * PART_BYTES;
+    return Long.BYTES + (parts.size() + confirmedParts.size()) * PART_BYTES;
   }
 
   void encode(ByteBuffer output) {
     output.putLong(uptimeMillis);
-    for (Part part : parts) {
-      output.putInt(part.dueHour).putInt(part.expiryHour);
-      output.put((byte) (part.isDowntime ? 1 : 0)).putLong(part.leadMillis);
-    }
+    parts.forEach(part -> encodePart(part, (byte) (part.isDowntime ? 1 : 0), output));
+    confirmedParts.forEach(part -> encodePart(part, CONFIRMED_CODE, output));
+  }
+
+  private static void encodePart(Part part, byte code, ByteBuffer output) {
+    output.putInt(part.dueHour).putInt(part.expiryHour).put(code).putLong(part.leadMillis);
   }
 
   /** Reads the rest of {@code input}. */
   void decode(ByteBuffer input) {
     uptimeMillis = input.getLong();
     while (input.remaining() >= PART_BYTES) {
-      addPart(new Part(input.getInt(), input.getInt(), input.get() != 0, input.getLong()));
+      int dueHour = input.getInt();
+      int expiryHour = input.getInt();
+      byte code = input.get();
+      Part part = new Part(dueHour, expiryHour, code == 1, input.getLong());
+      if (code == CONFIRMED_CODE) {
+        confirmedParts.add(part);
+      } else {
+        addPart(part);
+      }
     }
   }
 

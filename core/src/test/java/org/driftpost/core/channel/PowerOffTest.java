@@ -96,7 +96,7 @@ class PowerOffTest extends GroupFixture {
   }
 
   @Test
-  void fullInboxErasesNoUnreadMessageUntilTheDateIsConfirmed() {
+  void fullInboxErasesNoUnreadMessageByADate() {
     alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
     importChannel();
     for (int i = 0; i < 400; i++) {
@@ -107,10 +107,12 @@ class PowerOffTest extends GroupFixture {
     int unreadCount = alice.getMessenger().getUnreadCount();
     powerOff(35 * DAY_SECONDS);
     long messageId = bob.getMessenger().send("alice", TEXT.getBytes(UTF_8), 7 * DAY_SECONDS, null);
-    exchangeEnvelopes(1);
+    exchangeEnvelopes(4 * 24);
     assertThat(alice.deliveredIds).doesNotContain(messageId);
     assertThat(alice.getMessenger().getUnreadCount()).isEqualTo(unreadCount);
-    exchangeEnvelopes(6 * 24);
+    clock.advanceSeconds(31 * DAY_SECONDS);
+    messageId = bob.send("alice", TEXT);
+    exchangeEnvelopes(1);
     assertThat(alice.deliveredIds).contains(messageId);
   }
 
@@ -145,6 +147,25 @@ class PowerOffTest extends GroupFixture {
 
     assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.UNCONFIRMED);
     assertThat(alice.usedAddresses).hasSizeLessThan(sealedCount + 20);
+  }
+
+  @Test
+  void lateDateThatIsConfirmedErasesNoUnreadAndNoPendingMessage() {
+    importChannel();
+    bob.send("alice", "unread");
+    exchangeEnvelopes(1);
+    long messageId =
+        alice.getMessenger().send("bob", "pending".getBytes(UTF_8), 14 * DAY_SECONDS, null);
+    powerOff(100 * DAY_SECONDS);
+    for (int day = 0; day < 6; day++) {
+      clock.advanceSeconds(DAY_SECONDS);
+      powerOff(0);
+    }
+    powerOff(-100 * DAY_SECONDS);
+    alice.runDueTasks();
+    assertThat(describeConversation(alice, "bob")).containsExactly("unread", "pending");
+    exchangeEnvelopes(RECEIPT_HOURS);
+    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.DELIVERED);
   }
 
   private void fillOutbox() {

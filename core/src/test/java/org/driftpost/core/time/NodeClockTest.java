@@ -243,7 +243,7 @@ class NodeClockTest {
     reloadWithoutCommit();
     assertThat(clock.getEstimatedSeconds()).isEqualTo(START_SECONDS + 2 * HOUR_SECONDS);
     runForHours(72);
-    assertThat(clock.getEvictionSeconds()).isEqualTo(clock.getWallSeconds());
+    assertThat(clock.getEvictionSeconds(72 * HOUR_SECONDS)).isEqualTo(clock.getWallSeconds());
   }
 
   @Test

@@ -37,9 +37,13 @@ public record Attempt(
 
   /** Keeps the TTL, as far as it ends by {@code maxExpirySeconds}. */
   Attempt withDate(long seconds, long maxExpirySeconds, long newWithdrawnSeconds) {
-    long newExpirySeconds = Math.min(maxExpirySeconds, seconds + expirySeconds - createdSeconds);
+    long newExpirySeconds = Math.min(maxExpirySeconds, seconds + getTtlSeconds());
     return new Attempt(
         id, listNumber, seconds, newExpirySeconds, urgent, head, finalState, newWithdrawnSeconds);
+  }
+
+  long getTtlSeconds() {
+    return expirySeconds - createdSeconds;
   }
 
   Attempt finish(State state) {

@@ -155,7 +155,7 @@ record Composer(
     byte[] text = entry.readText(store);
     boolean isAlarm = entry.getAlarm() != null;
     // A retained message has its share already, so a full outbox accepts its resend.
-    if (!outbox.isRetained(entry, clock.getEvictionSeconds())) {
+    if (!outbox.isRetained(entry, outbox.getEvictionSeconds(entry))) {
       outbox.requireQuota(
           entry.getRecordBytes(store),
           Outbox.computeCopyBytes(kind, recipients.size(), text.length),
@@ -171,7 +171,7 @@ record Composer(
     Attempt previous = entry.getLatest();
     long expirySeconds =
         Math.min(
-            nowSeconds + previous.expirySeconds() - previous.createdSeconds(),
+            nowSeconds + previous.getTtlSeconds(),
             entry.getHeader().writtenSeconds() + MessageHeader.MAX_AGE_SECONDS);
     Attempt attempt =
         new Attempt(

@@ -299,9 +299,13 @@ final class Inbox implements MessageHistory {
     store.removeInParts(obsolete, this::removeTombstone);
 
     long limitSeconds = state.getLimitSeconds(clock.getConfirmedSeconds());
+    long unreadLimitSeconds = Math.min(limitSeconds, state.getUnreadLimitSeconds(clock));
     store.removeInParts(
         messages.select(
-            entry -> entry.getHeader().deliveredSeconds() < limitSeconds && !isOpenAlarm(entry)),
+            entry ->
+                entry.getHeader().deliveredSeconds()
+                        < (entry.isConsumed() ? limitSeconds : unreadLimitSeconds)
+                    && !isOpenAlarm(entry)),
         this::evict);
 
     for (Map<Long, List<InboxEntry>> index : Arrays.asList(byDevice, alarmsByDevice)) {
@@ -356,16 +360,12 @@ final class Inbox implements MessageHistory {
     return true;
   }
 
-  /**
-   * Evicts the oldest message if its retention ended while the device was off. The date may yet be
-   * corrected, so no more go than a new message needs.
-   */
+  /** Evicts the oldest message if its retention has ended since the last daily task. */
   private boolean tryEvictOutdated(NumberedList<InboxEntry> list) {
     InboxEntry oldest = list.findFirst(entry -> !isOpenAlarm(entry));
     boolean isOutdated =
         oldest != null
-            && oldest.getHeader().deliveredSeconds()
-                < state.getLimitSeconds(clock.getEvictionSeconds())
+            && oldest.getHeader().deliveredSeconds() < state.getUnreadLimitSeconds(clock)
             && store.records.canStage(oldest.getRecordBytes(store));
     if (oldest != null && isOutdated) {
       evict(oldest);

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,8 @@ final class InboxQuota {
 
   /** Counts a stored entry. Call {@link #subtract} before it changes, and this again after. */
   void add(InboxEntry entry) {
-    boolean isExpired = entry.getExpirySeconds() <= clock.getEvictionSeconds();
+    boolean isExpired =
+        entry.getExpirySeconds() <= clock.getEvictionSeconds(Envelope.MAX_TTL_SECONDS);
     boolean awaitsExpiry =
         !isExpired
             && !entry.hasAnyFlag(InboxEntry.OPEN_ALARM)
@@ -184,7 +186,7 @@ final class InboxQuota {
   }
 
   private void unpinExpired() {
-    long nowSeconds = clock.getEvictionSeconds();
+    long nowSeconds = clock.getEvictionSeconds(Envelope.MAX_TTL_SECONDS);
     while (!awaitingExpiry.isEmpty() && awaitingExpiry.element().getExpirySeconds() <= nowSeconds) {
       InboxEntry entry = awaitingExpiry.remove();
       if (has(entry, InboxEntry.Claim.UNTIL_EXPIRY)) {

@@ -168,6 +168,11 @@ public final class MailboxState {
     return seconds - (long) retentionDays * Epochs.EPOCH_SECONDS;
   }
 
+  /** As {@link #getLimitSeconds}, by a time that no wrong date has advanced. */
+  long getUnreadLimitSeconds(NodeClock clock) {
+    return getLimitSeconds(clock.getEvictionSeconds((long) retentionDays * Epochs.EPOCH_SECONDS));
+  }
+
   /**
    * Returns the time before which messages are not listed. A date that only the owner has confirmed
    * may be mistyped, so it erases nothing.

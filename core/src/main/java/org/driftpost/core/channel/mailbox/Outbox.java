@@ -344,7 +344,7 @@ final class Outbox implements MessageHistory {
     long retainedBytes = 0;
     copyBytes = 0;
     for (OutboxEntry entry : listAll()) {
-      Progress progress = findRetainedProgress(entry, clock.getEvictionSeconds());
+      Progress progress = findRetainedProgress(entry, getEvictionSeconds(entry));
       if (progress == null) {
         history.add(entry);
         continue;
@@ -357,6 +357,10 @@ final class Outbox implements MessageHistory {
               entry.getTextLength());
     }
     return retainedBytes + copyBytes;
+  }
+
+  long getEvictionSeconds(OutboxEntry entry) {
+    return clock.getEvictionSeconds(entry.getLatest().getTtlSeconds());
   }
 
   boolean isRetained(OutboxEntry entry, long seconds) {
@@ -466,7 +470,7 @@ final class Outbox implements MessageHistory {
     old.removeIf(
         entry ->
             entry.getLatest().createdSeconds() >= limitSeconds
-                || isRetained(entry, confirmedSeconds));
+                || isRetained(entry, Math.min(confirmedSeconds, getEvictionSeconds(entry))));
     store.removeInParts(
         old,
         entry -> {
