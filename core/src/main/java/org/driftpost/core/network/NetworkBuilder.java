@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.bouncycastle.util.Pack;
@@ -37,7 +36,7 @@ public final class NetworkBuilder {
 
   private final byte[] signingKey;
   private final SortedMap<String, Double> settings = new TreeMap<>();
-  private final SortedSet<Integer> revokedCertificates = new TreeSet<>();
+  private final Set<Integer> revokedCertificates = new TreeSet<>();
   private final List<NetworkTable> textTables = new ArrayList<>();
   private @Nullable NetworkFile previous;
   private @Nullable MergedFile mergedFile;
@@ -247,8 +246,9 @@ public final class NetworkBuilder {
   }
 
   private GatewayKeys buildGatewayKeys(ZoneMap zoneMap) {
-    GatewayKeys keys = new GatewayKeys(new ArrayList<>(hubs.values()), new ArrayList<>());
-    keys.hubs().removeIf(hub -> revokedCertificates.contains(hub.holderNumber()));
+    GatewayKeys keys =
+        new GatewayKeys(new ArrayList<>(hubs.values()), new ArrayList<>())
+            .removeHubs(revokedCertificates::contains);
     for (KeyHolder holder : gatewayHolders) {
       if (!revokedCertificates.contains(holder.number())) {
         int zone = zoneMap.findZone(holder.positions().get(0));
@@ -301,7 +301,15 @@ public final class NetworkBuilder {
 
   /** Keeps the generation in use at {@code nowSeconds}, and merges the later ones into one. */
   public NetworkBuilder removeExpiredKeyGenerations(long nowSeconds) {
-    keySchedule = keySchedule.removeExpired(nowSeconds);
+    return removeExpiredKeyGenerations(nowSeconds, nowSeconds);
+  }
+
+  /**
+   * Also keeps the replaced generation if a published switch is after {@code confirmedSeconds}. The
+   * date may then be wrong, and no later file could restore the overlap.
+   */
+  public NetworkBuilder removeExpiredKeyGenerations(long nowSeconds, long confirmedSeconds) {
+    keySchedule = keySchedule.removeExpired(nowSeconds, confirmedSeconds);
     return this;
   }
 
@@ -322,6 +330,11 @@ public final class NetworkBuilder {
   }
 
   public NetworkFile build() {
+    byte[] signerKey = Ed25519.generatePublicKey(signingKey);
+    revokedCertificates.addAll(offices.listRevokedNumbers());
+    keySchedule.generations().stream()
+        .filter(generation -> generation.number() > 0 && !generation.isIssued())
+        .forEach(each -> revokeCertificate(RevocationNumbers.deriveForRotation(signerKey, each)));
     ZoneMap zoneMap = buildZoneMap();
     Sections sections = encodeSections();
     zoneMap.encode(sections);
@@ -359,9 +372,7 @@ public final class NetworkBuilder {
           signingKey, serialNumber, sections, schedule, mergedFile == null ? previous : null);
     }
     byte[] signature = NetworkFile.signContent(signingKey, serialNumber, sections);
-    byte[] encoded =
-        NetworkFile.encodeSigned(
-            Ed25519.generatePublicKey(signingKey), serialNumber, sections, signature);
+    byte[] encoded = NetworkFile.encodeSigned(signerKey, serialNumber, sections, signature);
     checkLength(
         encoded.length,
         NetworkFile.MAX_BYTES,
