@@ -13,6 +13,7 @@ import org.driftpost.core.crypto.Ed25519;
  * @param isDenied whether the creator does not count the recipient as a member
  * @param creatorKey empty if the creator sends it, and for a list
  * @param creatorName the sender's name for the creator
+ * @param nameVersion an office's {@link GroupRecord#nameVersion}, or 0
  */
 record GroupHeader(
     long logId,
@@ -25,7 +26,8 @@ record GroupHeader(
     byte[] creatorKey,
     String name,
     LogSummary summary,
-    String creatorName) {
+    String creatorName,
+    long nameVersion) {
   static final int MAX_NAME_BYTES = 108;
 
   private static final int LIST = 1;
@@ -55,6 +57,9 @@ record GroupHeader(
           Fields.putString(output, ContactNames.truncate(name, MAX_NAME_BYTES));
           encodedSummary.encode(output);
           Fields.putString(output, encodedCreatorName);
+          if (nameVersion != 0) {
+            Fields.putVarints(output, nameVersion);
+          }
         });
   }
 
@@ -73,6 +78,7 @@ record GroupHeader(
         Fields.getVariable(input),
         Fields.getString(input),
         LogSummary.decode(input),
-        Fields.getString(input));
+        Fields.getString(input),
+        input.hasRemaining() ? Fields.getLongVarint(input) : 0);
   }
 }

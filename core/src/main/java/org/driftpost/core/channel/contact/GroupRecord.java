@@ -35,8 +35,17 @@ final class GroupRecord {
   /** Whether an office derives it from its staff sheet. The office is no member of such a team. */
   boolean isManaged;
 
-  /** At that office, the name in the sheet; empty for a group that only a member has returned. */
+  /**
+   * At that office, the name in the sheet; empty if no row can name it, as after a member has
+   * returned it. At a worker, the name in the header with {@link #nameVersion}.
+   */
   String sheetName = "";
+
+  /** At that office, the name before a rename, while rows still have it; otherwise empty. */
+  String formerSheetName = "";
+
+  /** Orders the names that an office has given to any of its groups; 0 if it is unknown. */
+  long nameVersion;
 
   /** Numbers the groups with one {@link #sheetName}, from 1. */
   int partNumber;
@@ -104,6 +113,11 @@ final class GroupRecord {
     this.isList = isList;
   }
 
+  /** Returns the first {@link #nameVersion} of a second. Time orders them across a restore. */
+  static long toNameVersion(long seconds) {
+    return seconds << Short.SIZE;
+  }
+
   /** Returns the 32 bits by which a message's copy names the group. */
   int getShortId() {
     return (int) logId.id();
@@ -143,7 +157,8 @@ final class GroupRecord {
     }
     if (isManaged) {
       Fields.putString(output, sheetName);
-      Fields.putVarint(output, partNumber);
+      Fields.putVarints(output, partNumber, nameVersion);
+      Fields.putString(output, formerSheetName);
     }
   }
 
@@ -175,6 +190,10 @@ final class GroupRecord {
     if (group.isManaged) {
       group.sheetName = Fields.getString(input);
       group.partNumber = Fields.getVarint(input);
+    }
+    if (group.isManaged && input.hasRemaining()) {
+      group.nameVersion = Fields.getLongVarint(input);
+      group.formerSheetName = Fields.getString(input);
     }
     return group;
   }

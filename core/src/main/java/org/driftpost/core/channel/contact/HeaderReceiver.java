@@ -107,6 +107,18 @@ record HeaderReceiver(
     label.introducerId = introducer.id;
     contacts.save(label);
     groups.save(group);
+    followName(group, header);
+  }
+
+  private void followName(GroupRecord group, GroupHeader header) {
+    ContactRecord label = contacts.find(group.id);
+    if (label != null
+        && group.isManaged
+        && header.isFromCreator()
+        && header.nameVersion() > group.nameVersion
+        && rules.isOffice(group.logId.issuerId())) {
+      new StaffGroupLabels(contacts, groups).followHeader(group, label, header);
+    }
   }
 
   private void update(GroupRecord group, GroupHeader header) {
@@ -126,6 +138,7 @@ record HeaderReceiver(
       group.isDenied = header.isDenied();
       groups.save(group);
     }
+    followName(group, header);
   }
 
   static String getDefaultName(GroupRecord group) {

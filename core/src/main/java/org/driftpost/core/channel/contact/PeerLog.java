@@ -33,6 +33,9 @@ final class PeerLog {
   /** The head of the latest header that it has acknowledged. */
   long headerPosition = NONE;
 
+  /** The {@link GroupHeader#nameVersion} of that header. */
+  long nameVersion;
+
   /** Whether it has asked for what it lacks, and has yet to get all of that. */
   boolean isServed;
 
@@ -63,6 +66,9 @@ final class PeerLog {
         answeredIncarnation + 1,
         statedIncarnation);
     acknowledged.encode(output.put((byte) (isServed ? 1 : 0)).put((byte) dueInventory.ordinal()));
+    if (nameVersion != 0) {
+      Fields.putVarints(output, nameVersion);
+    }
   }
 
   static PeerLog decode(ByteBuffer input) {
@@ -79,6 +85,7 @@ final class PeerLog {
     peer.isServed = input.get() != 0;
     peer.dueInventory = DueInventory.values()[input.get()];
     peer.acknowledged = Inventory.decode(input);
+    peer.nameVersion = input.hasRemaining() ? Fields.getLongVarint(input) : 0;
     return peer;
   }
 }
