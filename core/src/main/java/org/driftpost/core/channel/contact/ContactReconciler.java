@@ -28,11 +28,15 @@ record ContactReconciler(
     Recipients recipients,
     LostContacts lostContacts,
     OfficeFollower follower,
-    StaffReconciler staff)
+    StaffReconciler staff,
+    ChangedMembers changedMembers,
+    DueNoticeCache dueNotices)
     implements Reconcilable {
   @Override
   public void markAll() {
     recipients.discardResults();
+    dueNotices.discardAll();
+    changedMembers.markAll();
     contacts.getAll().forEach(contact -> changes.markContact(contact.id));
     groups.getAll().forEach(group -> changes.markGroup(group.id));
     for (PendingInvitation invitation : invitations.list()) {
@@ -56,6 +60,7 @@ record ContactReconciler(
     if (contact.id != contactId) {
       changes.markContact(contact.id);
     }
+    rules.facts().listSubjects(rules.ownId(), contact.subjects).forEach(changedMembers::markMember);
     follower.reconcileContact(contact);
     staff.reconcileContact(contact);
     for (PendingInvitation invitation : binder.listInvitations(contact)) {

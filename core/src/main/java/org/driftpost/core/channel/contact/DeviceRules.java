@@ -86,7 +86,7 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
   List<Fact> listSuccessors(ContactRecord contact) {
     List<Fact> successors = facts.listOffers(contact.getBinding());
     // A restore has lost these facts, which name the contact itself.
-    for (Member member : facts.listSubjects(ownId, contact.subjects)) {
+    for (Member member : facts.listLostSubjects(contact.subjects)) {
       Fact bind = member.findBind();
       if (bind != null
           && !bind.isLocal()

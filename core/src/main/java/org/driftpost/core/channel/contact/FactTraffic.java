@@ -1,6 +1,8 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.driftpost.core.channel.contact.FactSender.DueNotice;
@@ -14,30 +16,31 @@ import org.driftpost.core.channel.wire.Packet;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the replication of facts to the protocol. */
-record FactTraffic(FactSender sender, InventoryReceiver inventories, FactReceiver receiver)
+record FactTraffic(
+    FactSender sender, InventoryReceiver inventories, FactReceiver receiver, DueNoticeCache cache)
     implements Traffic {
   @Override
   public void collectDue(Device device, List<Item> due) {
-    sender.listDue(device).forEach(notice -> due.add(notice.item()));
+    listDue(device).forEach(notice -> due.add(notice.item()));
   }
 
   @Override
   public @Nullable Item findDue(Device device, long itemId) {
-    DueNotice notice = findNotice(device, id -> id == itemId);
+    DueNotice notice = findNotice(device, itemId);
     return notice == null ? null : notice.item();
   }
 
   @Override
   public Packet createPacket(Device device, Item item, long sealedSeconds) {
-    DueNotice notice = Objects.requireNonNull(findNotice(device, id -> id == item.id()), "not due");
+    DueNotice notice = Objects.requireNonNull(findNotice(device, item.id()), "not due");
     return Packet.createNotice(notice.body(), sealedSeconds);
   }
 
   @Override
   public boolean handleAnswer(Device device, int shortId, Answer answer, long incarnation) {
-    DueNotice notice = findNotice(device, id -> (int) id == shortId);
+    DueNotice notice = findNotice(device, shortId, id -> true);
     if (notice != null && incarnation == device.getPeerIncarnation()) {
-      inventories.handleReceipt(notice);
+      inventories.handleReceipt(device, notice);
     }
     return notice != null;
   }
@@ -50,9 +53,21 @@ record FactTraffic(FactSender sender, InventoryReceiver inventories, FactReceive
         : null;
   }
 
-  private @Nullable DueNotice findNotice(Device device, LongPredicate isId) {
-    for (DueNotice notice : sender.listDue(device)) {
-      if (isId.test(notice.item().id())) {
+  private List<DueNotice> listDue(Device device) {
+    List<DueNotice> notices = sender.listDue(device);
+    cache.put(device, notices);
+    return notices;
+  }
+
+  private @Nullable DueNotice findNotice(Device device, long itemId) {
+    return findNotice(device, (int) itemId, id -> id == itemId);
+  }
+
+  private @Nullable DueNotice findNotice(Device device, int shortId, LongPredicate isId) {
+    Map<Integer, DueNotice> cached = cache.find(device);
+    for (DueNotice notice :
+        cached == null ? listDue(device) : Collections.singletonList(cached.get(shortId))) {
+      if (notice != null && (int) notice.item().id() == shortId && isId.test(notice.item().id())) {
         return notice;
       }
     }

@@ -233,7 +233,7 @@ public record GroupCommands(
     try {
       for (GroupRecord group : affected) {
         store.commitIfStagingIsFull();
-        groupReconciler.reconcile(group);
+        groupReconciler.reconcile(group, ChangedMembers.Selector.ALL);
         Roster roster = Roster.of(group, rules);
         Member member = roster.log().findMember(contact.getSubject());
         if (takesPrecaution

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.driftpost.core.channel.contact.ChangedMembers.Selector;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.fact.Fact;
@@ -40,10 +41,11 @@ record GroupReconciler(
   private static final int CATCH_UP_SECONDS = Epochs.EPOCH_SECONDS;
   private static final int UNANSWERED_CATCH_UP_SECONDS = 3 * Epochs.EPOCH_SECONDS;
 
-  void reconcile(GroupRecord group) {
+  /** {@code selector} has the members whose facts or contacts may have changed. */
+  void reconcile(GroupRecord group, Selector selector) {
     finishCatchUp(getRoster(group));
     if (getRoster(group).isOwned() && !office.isPaused(getRoster(group))) {
-      signChanges(getRoster(group));
+      signChanges(getRoster(group), selector);
     }
     issueLeaves(getRoster(group));
     Roster roster = getRoster(group);
@@ -148,13 +150,13 @@ record GroupReconciler(
   }
 
   /** Rules 7 and 8. A creator that has left changes nothing, but still signs its members anew. */
-  private void signChanges(Roster roster) {
+  private void signChanges(Roster roster, Selector selector) {
     GroupRecord group = roster.group();
     FactIssuer issuer = signer.createIssuer(group);
     boolean isInCharge = !roster.listOwnBinds().isEmpty() || roster.listOwnMembers().isEmpty();
     // A lost disk may have signed them already, and changed them since.
     boolean signsAnew = hasUnsignedMember(roster) && !group.isCatchingUp();
-    for (Member member : roster.log().getMembers()) {
+    for (Member member : selector.apply(roster.log())) {
       ContactRecord contact =
           group.isManaged ? contacts.findBySubject(member.getSubject()) : findContact(member);
       if (isInCharge && member.isPresent() && isDropped(group, member, contact)) {

@@ -25,7 +25,8 @@ record InventoryReceiver(
     FactStore facts,
     PeerLogStore peers,
     DeviceRules rules,
-    FactSender sender) {
+    FactSender sender,
+    DueNoticeCache dueNotices) {
   /** While the creator's facts are in transit, every member would otherwise send them too. */
   private static final int PULL_INTERVAL_SECONDS = 6 * Durations.HOUR_SECONDS;
 
@@ -46,9 +47,14 @@ record InventoryReceiver(
     save(peer);
   }
 
-  void handleReceipt(FactSender.DueNotice notice) {
+  void handleReceipt(Device device, FactSender.DueNotice notice) {
     PeerLog peer = notice.peer();
     notice.receiptHandler().accept(peer);
+    if (dueNotices.tryRemove(device, notice)) {
+      peers.save(peer);
+      changes.markItem(peer.deviceId, notice.item().id());
+      return;
+    }
     GroupRecord group = groups.find(peer.logId);
     peer.isServed =
         peer.isServed && group != null && sender.lacksFacts(Roster.of(group, rules), peer);
@@ -144,6 +150,7 @@ record InventoryReceiver(
 
   private void save(PeerLog peer) {
     peers.save(peer);
+    dueNotices.discardDevice(peer.deviceId);
     changes.markDevice(peer.deviceId);
   }
 }

@@ -35,7 +35,8 @@ record MemberContacts(
     ContactStore contacts,
     GroupStore groups,
     DeviceRules rules,
-    ContactBinder binder) {
+    ContactBinder binder,
+    ChangedMembers changedMembers) {
   /** A Bind, and the status that it gives its device's contact. */
   private record Claim(Fact bind, Status status, @Nullable Roster team) {}
 
@@ -51,21 +52,22 @@ record MemberContacts(
         addDevice(bind, team);
       }
     }
-    reconcileLog(team.group().logId);
+    reconcileMembers(rules.facts().getLog(team.group().logId).getMembers());
   }
 
   /** Follows the introductions that the device has made. */
   void reconcileIntroductions(long issuerId) {
     for (LogId id : new ArrayList<>(rules.facts().listIssuedLogs(issuerId))) {
       if (groups.find(id) == null) {
-        reconcileLog(id);
+        changedMembers.drain(
+            id, selector -> reconcileMembers(selector.apply(rules.facts().getLog(id))));
       }
     }
   }
 
   /** A member's earlier device comes first, and frees its name for the next one. */
-  private void reconcileLog(LogId id) {
-    for (Member member : rules.facts().getLog(id).getMembers()) {
+  private void reconcileMembers(List<Member> members) {
+    for (Member member : members) {
       member.getFacts().stream()
           .filter(fact -> fact.getKind() == Fact.Kind.BIND)
           .map(Fact::getDeviceId)

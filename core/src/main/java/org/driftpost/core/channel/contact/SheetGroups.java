@@ -115,8 +115,8 @@ final class SheetGroups {
   }
 
   /**
-   * The key derives from the first name, so that a restored office continues the log of a group that
-   * its backup lacks. A member may have returned that group already, without the sheet's name.
+   * The key derives from the first name, so that a restored office continues the log of a group
+   * that its backup lacks. A member may have returned that group already, without the sheet's name.
    */
   GroupRecord addPart(SheetGroup sheetGroup) {
     store.commitIfStagingIsFull();

@@ -8,8 +8,7 @@ record StaffGroupLabels(ContactStore contacts, GroupStore groups) {
   void followHeader(GroupRecord group, ContactRecord label, GroupHeader header) {
     String name = HeaderReceiver.toValidName(header.name(), HeaderReceiver.getDefaultName(group));
     boolean isRenamedByOwner =
-        !group.sheetName.isEmpty()
-            && !isDerived(label.name, group.sheetName);
+        !group.sheetName.isEmpty() && !isDerived(label.name, group.sheetName);
     group.sheetName = name;
     group.nameVersion = header.nameVersion();
     if (!isRenamedByOwner && !label.name.equals(name)) {

@@ -1,10 +1,6 @@
 package org.driftpost.core.channel.contact;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,18 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.driftpost.core.channel.api.Office;
-import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.channel.contact.ChangedMembers.Selector;
+import org.driftpost.core.channel.contact.SheetGroups.SheetGroup;
 import org.driftpost.core.channel.fact.FactIssuer;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
-import org.driftpost.core.channel.contact.SheetGroups.SheetGroup;
 
 /**
  * Keeps an office's teams and lists equal to its rows. A team binds a worker once the card is used.
@@ -93,9 +86,9 @@ final class StaffGroups {
     }
   }
 
-  void removeExcessMembers(GroupRecord group) {
+  void removeExcessMembers(GroupRecord group, Selector selector) {
     FactIssuer issuer = signer.createIssuer(group);
-    for (Member member : rules.facts().getLog(group.logId).getMembers()) {
+    for (Member member : selector.apply(rules.facts().getLog(group.logId))) {
       ContactRecord contact = contacts.findBySubject(member.getSubject());
       if (isExcess(group, member, contact)) {
 
@@ -111,9 +104,9 @@ final class StaffGroups {
   }
 
   /** Rule 8 waits for a missing parent, which after the catch-up is lost for good. */
-  private void bindIncompleteMembers(GroupRecord group) {
+  private void bindIncompleteMembers(GroupRecord group, Selector selector) {
     FactIssuer issuer = signer.createIssuer(group);
-    for (Member member : rules.facts().getLog(group.logId).getMembers()) {
+    for (Member member : selector.apply(rules.facts().getLog(group.logId))) {
       ContactRecord contact =
           member.getStatus() == Member.Status.AWAITING_DEVICE
               ? contacts.findBySubject(member.getSubject())
@@ -125,9 +118,9 @@ final class StaffGroups {
     facts.add(issuer.getIssued());
   }
 
-  void addJoiningMembers(GroupRecord group) {
+  void addJoiningMembers(GroupRecord group, Selector selector) {
     if (signer.identity().getIncarnation() != 0 && !group.isCatchingUp()) {
-      bindIncompleteMembers(group);
+      bindIncompleteMembers(group, selector);
     }
     SheetGroup sheetGroup = SheetGroup.of(group);
     Set<Long> contactIds = joiningIds.get(sheetGroup);

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.channel.contact.ChangedMembers.Selector;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.Identity;
@@ -15,7 +16,8 @@ record StaffReconciler(
     ContactCommands commands,
     GroupReconciler groupReconciler,
     StaffGroups staffGroups,
-    StaffIntroductions introductions) {
+    StaffIntroductions introductions,
+    ChangedMembers changedMembers) {
 
   void reconcileContact(ContactRecord contact) {
     if (contact.staffEntry != null && state.isActive()) {
@@ -25,14 +27,22 @@ record StaffReconciler(
     }
   }
 
+  void reconcileGroup(GroupRecord group) {
+    if (group.isList && Roster.of(group, rules).isOwnStaffGroup() && state.isActive()) {
+      changedMembers.drain(group.logId, selector -> reconcileGroup(group, selector));
+    } else {
+      reconcileGroup(group, Selector.ALL);
+    }
+  }
+
   /**
    * A worker joins after every end is signed, and so counts as no teammate of those who have gone.
    */
-  void reconcileGroup(GroupRecord group) {
+  private void reconcileGroup(GroupRecord group, Selector selector) {
     Roster roster = Roster.of(group, rules);
     boolean isManaging = roster.isOwnStaffGroup() && state.isActive();
     if (isManaging) {
-      for (Member member : roster.log().getMembers()) {
+      for (Member member : selector.apply(roster.log())) {
         Fact bind = member.findBind();
         ContactRecord contact =
             bind == null || bind.isLocal()
@@ -42,14 +52,14 @@ record StaffReconciler(
           recoverDevice(contact);
         }
       }
-      staffGroups.removeExcessMembers(group);
+      staffGroups.removeExcessMembers(group, selector);
     }
-    groupReconciler.reconcile(group);
+    groupReconciler.reconcile(group, selector);
     if (isManaging) {
       if (!group.isList) {
         introductions.retireUnknownMembers(Roster.of(group, rules));
       }
-      staffGroups.addJoiningMembers(group);
+      staffGroups.addJoiningMembers(group, selector);
     }
   }
 

@@ -1,10 +1,11 @@
 package org.driftpost.core.channel.fact;
 
+import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,57 +15,94 @@ import org.jspecify.annotations.Nullable;
 
 /** The known facts of one log. Immutable, and independent of the order of their arrival. */
 public final class FactLog {
+  /** The order of {@link #getMembers}. */
+  public static final Comparator<Member> MEMBER_ORDER =
+      Comparator.comparing(member -> member.getFacts().get(0), Fact.ORDER);
+
   private final LogId id;
-  private final Map<Long, Member> bySubject;
-  private final List<Member> members;
-  private final Map<Long, List<Member>> byDevice = new HashMap<>();
+
+  // Only merge changes these, before it returns the log. The two maps are never iterated.
+  private final LongObjectHashMap<Member> bySubject;
+  private final LongObjectHashMap<List<Member>> byDevice;
+  private final ArrayList<Member> members;
 
   /** Without the provisional ones. */
-  private final List<Fact> facts = new ArrayList<>();
+  private final ArrayList<Fact> facts;
 
-  private final Inventory inventory;
-  private final boolean hasProvisionalMember;
+  private Inventory inventory = Inventory.EMPTY;
+  private int provisionalMemberCount;
 
-  private FactLog(LogId id, Map<Long, Member> bySubject) {
+  private FactLog(LogId id) {
     this.id = id;
-    this.bySubject = bySubject;
-    members = new ArrayList<>(bySubject.values());
-    members.sort(Comparator.comparing(member -> member.getFacts().get(0), Fact.ORDER));
-    for (Member member : members) {
-      for (Fact fact : member.getFacts()) {
-        if (!fact.isProvisional()) {
-          facts.add(fact);
-        }
-        if (fact.getDeviceId() != 0 && !listMembers(fact.getDeviceId()).contains(member)) {
-          byDevice.computeIfAbsent(fact.getDeviceId(), deviceId -> new ArrayList<>(1)).add(member);
-        }
-      }
-    }
-    facts.sort(Fact.ORDER);
-    inventory = Inventory.of(facts);
-    hasProvisionalMember = members.stream().anyMatch(Member::isProvisional);
+    bySubject = new LongObjectHashMap<>(0);
+    byDevice = new LongObjectHashMap<>(0);
+    members = new ArrayList<>(0);
+    facts = new ArrayList<>(0);
+  }
+
+  /** Copies only arrays, so that a merge visits no member that it does not change. */
+  private FactLog(FactLog source) {
+    id = source.id;
+    bySubject = source.bySubject.clone();
+    byDevice = source.byDevice.clone();
+    members = new ArrayList<>(source.members);
+    facts = new ArrayList<>(source.facts);
+    inventory = source.inventory;
+    provisionalMemberCount = source.provisionalMemberCount;
   }
 
   public static FactLog createEmpty(LogId id) {
-    return new FactLog(id, Collections.emptyMap());
+    return new FactLog(id);
   }
 
   /** Returns the union with {@code added}, which are authentic facts of this log. */
   public FactLog merge(Collection<Fact> added) {
-    Map<Long, Set<Fact>> changed = new HashMap<>();
-    for (Fact fact : added) {
-      if (!contains(fact)) {
-        changed
-            .computeIfAbsent(fact.getSubject(), subject -> new LinkedHashSet<>(listFacts(subject)))
-            .add(fact);
-      }
-    }
-    if (changed.isEmpty()) {
+    Set<Fact> newFacts = new LinkedHashSet<>(added);
+    newFacts.removeIf(this::contains);
+    if (newFacts.isEmpty()) {
       return this;
     }
-    Map<Long, Member> merged = new HashMap<>(bySubject);
-    changed.forEach((subject, subjectFacts) -> merged.put(subject, new Member(subjectFacts)));
-    return new FactLog(id, merged);
+    // In this order, most insertions append.
+    List<Fact> sorted = new ArrayList<>(newFacts);
+    sorted.sort(Fact.ORDER);
+    Map<Long, List<Fact>> changed = new LinkedHashMap<>();
+    for (Fact fact : sorted) {
+      changed
+          .computeIfAbsent(fact.getSubject(), subject -> new ArrayList<>(listFacts(subject)))
+          .add(fact);
+    }
+    FactLog merged = new FactLog(this);
+    changed.values().forEach(subjectFacts -> merged.putMember(new Member(subjectFacts)));
+    sorted.removeIf(Fact::isProvisional);
+    sorted.forEach(fact -> insertSorted(merged.facts, fact, Fact.ORDER));
+    merged.inventory = inventory.union(Inventory.of(sorted));
+    merged.members.trimToSize();
+    merged.facts.trimToSize();
+    return merged;
+  }
+
+  private void putMember(Member member) {
+    Member previous = bySubject.put(member.getSubject(), member);
+    if (previous != null) {
+      members.remove(Collections.binarySearch(members, previous, MEMBER_ORDER));
+      provisionalMemberCount -= previous.isProvisional() ? 1 : 0;
+    }
+    insertSorted(members, member, MEMBER_ORDER);
+    provisionalMemberCount += member.isProvisional() ? 1 : 0;
+    for (Fact fact : member.getFacts()) {
+      if (fact.getDeviceId() != 0) {
+        List<Member> users = new ArrayList<>(listMembers(fact.getDeviceId()));
+        users.removeIf(user -> user.getSubject() == member.getSubject());
+        insertSorted(users, member, MEMBER_ORDER);
+        byDevice.put(
+            fact.getDeviceId(), users.size() == 1 ? Collections.singletonList(member) : users);
+      }
+    }
+  }
+
+  private static <T> void insertSorted(List<T> list, T element, Comparator<T> order) {
+    int index = Collections.binarySearch(list, element, order);
+    list.add(index < 0 ? -index - 1 : index, element);
   }
 
   public LogId getId() {
@@ -103,7 +141,7 @@ public final class FactLog {
   }
 
   public boolean hasProvisionalMember() {
-    return hasProvisionalMember;
+    return provisionalMemberCount > 0;
   }
 
   public Inventory getInventory() {

@@ -50,6 +50,12 @@ public record Inventory(PositionSet numbered, PositionSet leaves, int digest) {
         : new Inventory(numbered.add(fact.getPosition()), leaves, sum);
   }
 
+  /** {@code other} lists different facts, which may have the same positions. */
+  Inventory union(Inventory other) {
+    return new Inventory(
+        numbered.union(other.numbered), leaves.union(other.leaves), digest + other.digest);
+  }
+
   /** Returns whether {@code facts} have all the listed positions, but with other contents. */
   public boolean contradicts(Collection<Fact> facts) {
     Inventory common = of(facts.stream().filter(this::contains).collect(Collectors.toList()));

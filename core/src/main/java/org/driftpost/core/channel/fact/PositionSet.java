@@ -24,12 +24,16 @@ public final class PositionSet {
   }
 
   public PositionSet add(long position) {
-    if (contains(position)) {
+    return contains(position) ? this : union(new PositionSet(new long[] {position, position}));
+  }
+
+  PositionSet union(PositionSet other) {
+    if (other.bounds.length == 0) {
       return this;
     }
-    long[] starts = LongStream.concat(selectBounds(0), LongStream.of(position)).sorted().toArray();
-    long[] ends = LongStream.concat(selectBounds(1), LongStream.of(position)).sorted().toArray();
-    return merge(starts, ends);
+    return merge(
+        LongStream.concat(selectBounds(0), other.selectBounds(0)).sorted().toArray(),
+        LongStream.concat(selectBounds(1), other.selectBounds(1)).sorted().toArray());
   }
 
   public boolean contains(long position) {
