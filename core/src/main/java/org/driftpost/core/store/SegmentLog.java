@@ -2,6 +2,7 @@ package org.driftpost.core.store;
 
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.Storage;
@@ -26,8 +27,8 @@ final class SegmentLog {
   private SegmentLog(SegmentTable segments, int damagedRegionCount) throws IOException {
     this.segments = segments;
     this.damagedRegionCount = damagedRegionCount;
-    writer = new LogWriter(segments);
     reserve = new ReserveFile(segments.storage);
+    writer = new LogWriter(segments, reserve);
     compactor = new Compactor(segments, writer, reserve);
   }
 
@@ -49,6 +50,10 @@ final class SegmentLog {
 
   /** Returns the log in {@code storage}, or null if it holds no commit. */
   static @Nullable SegmentLog recover(Storage storage) throws IOException {
+    return Recovery.run(storage, () -> Optional.ofNullable(replayLog(storage))).orElse(null);
+  }
+
+  private static @Nullable SegmentLog replayLog(Storage storage) throws IOException {
     SegmentRewriter.finishRewrites(storage);
     SegmentTable segments = SegmentTable.read(storage);
     if (segments.getAll().isEmpty()) {
@@ -59,14 +64,14 @@ final class SegmentLog {
       return null;
     }
     if (recovery.isIndexStale()) {
-      SegmentLog remaining = Objects.requireNonNull(recover(storage));
+      SegmentLog remaining = Objects.requireNonNull(replayLog(storage));
       remaining.rollbackPossible = true;
       remaining.compactor.entryLost = true;
       return remaining;
     }
     if (segments.getHead().capacityBytes != segments.budget.capacityBytes) {
       // The discarded tail held the start of a higher capacity.
-      return recover(storage);
+      return replayLog(storage);
     }
     segments.index.trimToSize();
     SegmentLog log = new SegmentLog(segments, recovery.getDamagedRegionCount());
@@ -89,7 +94,7 @@ final class SegmentLog {
     try {
       long entryBytes = changes.getEntryBytes();
       compactor.makeSpace(entryBytes, changes.getLargestRecordBytes());
-      writer.beginCommit(entryBytes);
+      writer.beginCommit(entryBytes, false);
       changes.writeTo(writer);
       writer.endCommit(0, false);
     } catch (IOException e) {
@@ -104,7 +109,7 @@ final class SegmentLog {
   void raiseCapacity(long capacityBytes) {
     try {
       compactor.makeSpace(LogWriter.TRAILER_BYTES, 0);
-      writer.beginCommit(0);
+      writer.beginCommit(0, false);
       writer.startSegment(capacityBytes);
       writer.endCommit(0, rollbackPossible);
     } catch (IOException e) {
@@ -126,9 +131,9 @@ final class SegmentLog {
   }
 
   /** Follows a commit. That commit is durable, so the next call reports a failure of this one. */
-  void collectGarbage() {
+  void collectGarbage(long commitBytes) {
     try {
-      compactor.collectGarbage();
+      compactor.collectGarbage(commitBytes);
       segments.parity.writeCheckpointIfDue();
     } catch (IOException e) {
       failure = recordFailure(e);
@@ -196,7 +201,7 @@ final class SegmentLog {
   }
 
   /** Makes every later read or change fail, as after a disk error. */
-  void abort(RuntimeException cause) {
+  void abort(Throwable cause) {
     if (failure == null) {
       failure = new StorageException("An internal error has discarded the latest changes", cause);
     }
