@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.PrivateFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +58,28 @@ class InterruptedCommandTest {
 
     assertThat(operator.readNetwork().encode()).isEqualTo(network.encode());
     assertThat(readEnrollment(operator.getNode())).isEqualTo("enrolled Market");
+  }
+
+  @Test
+  void repeatedCreationWithAPassphraseDoesNotKeepAPlainSigningKey() throws IOException {
+    Files.delete(operator.getNetworkPath());
+    Path passphrase = Files.writeString(root.resolve("passphrase"), "a long test passphrase");
+
+    assertRefused(operator.createNetwork(ROWS, "--passphrase-file=" + passphrase), "not encrypted");
+  }
+
+  @Test
+  @SuppressWarnings("try") // The lock only has to be held.
+  void creationWritesNothingWhileAnotherHasTheDirectory(@TempDir Path otherRoot)
+      throws IOException {
+    TestOperator other = new TestOperator(otherRoot);
+    PrivateFiles.createDirectory(other.getDirectory());
+
+    try (DirectoryLock lock = DirectoryLock.tryAcquire(other.getDirectory())) {
+      assertRefused(other.createNetwork(ROWS), "in use by another command");
+    }
+
+    assertThat(other.getDirectory().resolve("operator.json")).doesNotExist();
   }
 
   @Test
