@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import org.driftpost.core.channel.api.GroupRename;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.host.api.StaffHandlers;
 
@@ -21,12 +22,13 @@ record StaffPlan(
     List<StaffSheet.Row> added,
     List<Change> changed,
     List<StaffEntry> departed,
+    List<GroupRename> renames,
     int storedCount,
     List<StaffSheet.Row> rows) {
   /** {@code rejoins} says that the worker has left a group, and is invited to it again. */
   record Change(StaffEntry before, StaffSheet.Row row, boolean rejoins) {}
 
-  /** So few renamed or emptied cells are ordinary even in a small sheet. */
+  /** So few changed cells are ordinary even in a small sheet. */
   private static final int MIN_SUSPICIOUS_EDIT_COUNT = 10;
 
   /** {@code leaverIds} are the stored workers who have left their team or one of their lists. */
@@ -44,7 +46,13 @@ record StaffPlan(
         changed.add(new Change(before, row, leaverIds.contains(before.id())));
       }
     }
-    return new StaffPlan(added, changed, List.copyOf(remaining.values()), stored.size(), rows);
+    return new StaffPlan(
+        added,
+        changed,
+        List.copyOf(remaining.values()),
+        GroupRename.detect(stored, rows.stream().map(StaffSheet.Row::entry).toList()),
+        stored.size(),
+        rows);
   }
 
   boolean isEmpty() {
@@ -65,13 +73,27 @@ record StaffPlan(
       risks.add("the sheet removes %s of the %s workers".formatted(departed.size(), storedCount));
     }
     addEditRisk(risks, "renames", (before, after) -> !before.name().equals(after.name()));
+    Set<GroupRename> renameSet = Set.copyOf(renames);
     addEditRisk(
         risks,
-        "empties the team or the lists of",
+        "changes or empties the team or the lists of",
         (before, after) ->
-            (after.team().isEmpty() && !before.team().isEmpty())
-                || (after.lists().isEmpty() && !before.lists().isEmpty()));
+            losesGroup(before, after, false, renameSet)
+                || losesGroup(before, after, true, renameSet));
     return risks;
+  }
+
+  /** Returns whether the worker leaves a list, or else the team, other than by its rename. */
+  private static boolean losesGroup(
+      StaffEntry before, StaffEntry after, boolean isList, Set<GroupRename> renames) {
+    List<String> newNames = GroupRename.listGroupNames(after, isList);
+    return GroupRename.listGroupNames(before, isList).stream()
+        .anyMatch(
+            oldName ->
+                !newNames.contains(oldName)
+                    && newNames.stream()
+                        .noneMatch(
+                            name -> renames.contains(new GroupRename(isList, oldName, name))));
   }
 
   private void addEditRisk(
@@ -83,12 +105,17 @@ record StaffPlan(
     }
   }
 
-  /** Returns one line for each departure and change, and for the first additions. */
+  /** Returns one line for each rename, change and departure, and for the first additions. */
   List<String> formatLines(int maxAdditionCount) {
     List<String> lines = new ArrayList<>();
     added.stream().limit(maxAdditionCount).forEach(row -> lines.add("Add " + format(row.entry())));
     if (added.size() > maxAdditionCount) {
       lines.add("Add " + (added.size() - maxAdditionCount) + " more; --dry-run lists them all");
+    }
+    for (GroupRename rename : renames) {
+      lines.add(
+          "Rename the %s \"%s\" to \"%s\"; it keeps its messages"
+              .formatted(rename.isList() ? "list" : "team", rename.oldName(), rename.newName()));
     }
     changed.forEach(change -> lines.add(formatChange(change)));
     departed.forEach(entry -> lines.add("Remove " + format(entry)));

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -205,6 +206,20 @@ class StaffCommandsTest {
         "staff",
         "sync",
         writeSheet("id,name,village,squad\n" + createRows(10, "Red")));
+  }
+
+  @Test
+  void sheetThatMovesManyWorkersNeedsAConfirmationAndARenameNone() throws IOException {
+    IntFunction<String> createSheet =
+        shift ->
+            IntStream.range(0, 12)
+                .mapToObj(row -> row + ",W" + row + ",Ridge,T" + (row + shift) % 3 + "\n")
+                .collect(Collectors.joining("", "id,name,village,team\n", ""));
+    sync(createSheet.apply(0));
+
+    office.checkFailure(1, "of 12 of the 12", "staff", "sync", writeSheet(createSheet.apply(1)));
+    assertThat(office.run("staff", "sync", writeSheet(createSheet.apply(0).replace(",T", ",U"))))
+        .contains("Rename the team \"T0\" to \"U0\"", "12 changed");
   }
 
   @Test

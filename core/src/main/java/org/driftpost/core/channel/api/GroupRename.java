@@ -40,11 +40,11 @@ public record GroupRename(boolean isList, String oldName, String newName) {
     }
 
     Map<String, StaffEntry> afterById = new HashMap<>();
-    after.forEach(entry -> afterById.put(entry.id(), entry));
+    after.forEach(entry -> afterById.put(StaffKeys.getIdKey(entry.id()), entry));
     Map<String, Integer> rowCounts = new HashMap<>();
     Map<GroupRename, Integer> movedCounts = new HashMap<>();
     for (StaffEntry entry : before) {
-      StaffEntry next = afterById.get(entry.id());
+      StaffEntry next = afterById.get(StaffKeys.getIdKey(entry.id()));
       if (next == null) {
         continue;
       }

@@ -48,9 +48,17 @@ public interface Office extends KeyGrants {
 
   /**
    * Adds or changes rows. A new or returning worker gets a card, and one who has left a group is
-   * invited to it again. A crash or a full store keeps the first rows.
+   * invited to it again. A crash or a full store keeps the first rows. A group that these rows move
+   * to a new name, by {@link GroupRename#detect}, is renamed.
    */
   void putStaff(List<StaffEntry> entries);
+
+  /**
+   * Precedes the rows of a rename that takes several calls of {@link #putStaff}. The old name then
+   * means the same group, until no row has it or the sync is finished. It skips an unknown old
+   * name, and a new one that a row has.
+   */
+  void renameGroups(List<GroupRename> renames);
 
   /** Removes workers from every group, and retires their phones. It skips an unknown ID. */
   void removeStaff(List<String> staffIds);

@@ -90,7 +90,7 @@ public record StaffEntry(
     return null;
   }
 
-  private static boolean isGroupName(String name) {
+  public static boolean isGroupName(String name) {
     return ContactNames.isValid(name)
         && name.length() <= MAX_GROUP_NAME_CHARACTERS
         && name.getBytes(UTF_8).length <= MAX_GROUP_NAME_BYTES;

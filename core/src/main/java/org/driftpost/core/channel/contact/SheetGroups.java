@@ -192,6 +192,28 @@ final class SheetGroups {
     groups.save(group);
   }
 
+  /** Precedes the storing of {@code entries}, and renames the groups that they move as a whole. */
+  void renameMovedGroups(List<StaffEntry> entries) {
+    Set<ContactRecord> changed = new HashSet<>();
+    entries.forEach(entry -> changed.add(contacts.findByStaffId(entry.id())));
+    changed.remove(null);
+    if (changed.isEmpty()) {
+      return;
+    }
+    List<StaffEntry> before = new ArrayList<>();
+    List<StaffEntry> after = new ArrayList<>(entries);
+    for (ContactRecord contact : contacts.getAll()) {
+      StaffEntry entry = contact.findPresentEntry();
+      if (entry != null) {
+        before.add(entry);
+        if (!changed.contains(contact)) {
+          after.add(entry);
+        }
+      }
+    }
+    renameGroups(GroupRename.detect(before, after));
+  }
+
   /**
    * Gives groups their new names before their rows change, which takes several commits. Until then
    * both names mean that group. It skips an unknown old name, and a new one that a row has.

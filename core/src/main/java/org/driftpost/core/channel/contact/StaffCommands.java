@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.GroupRename;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.api.StaffKeys;
@@ -73,7 +74,7 @@ public record StaffCommands(
   }
 
   public Map<String, List<String>> listSplitLists() {
-    return staffGroups.listSplitLists();
+    return staffGroups.getSheetGroups().listSplitLists();
   }
 
   /** Returns the ID of the present worker's contact, or 0. */
@@ -119,12 +120,25 @@ public record StaffCommands(
     if (addedCount > 0) {
       store.requireHeap(contacts.getAll().size() + (int) addedCount);
     }
+    staffGroups.getSheetGroups().renameMovedGroups(entries);
     for (StaffEntry entry : entries) {
       store.commitIfStagingIsFull();
       putEntry(
           entry,
           Objects.requireNonNull(idsByName.get(ContactNames.getKey(entry.name()))).size() > 1);
     }
+    staffGroups.getSheetGroups().removeAliases(false);
+  }
+
+  public void renameGroups(List<GroupRename> renames) {
+    requireAuthorization();
+    for (GroupRename rename : renames) {
+      if (!StaffEntry.isGroupName(rename.newName())) {
+        throw new RefusedException(
+            "staff_invalid", "'" + rename.newName() + "' is no valid name of a team or a list");
+      }
+    }
+    staffGroups.getSheetGroups().renameGroups(renames);
   }
 
   /**
@@ -210,6 +224,7 @@ public record StaffCommands(
   /** Returns whether the office had been waiting for it. */
   public boolean finishSync() {
     requireAuthorization();
+    staffGroups.getSheetGroups().removeAliases(true);
     boolean wasWaiting = !state.isActive();
     if (wasWaiting) {
       state.markSynced();

@@ -139,10 +139,6 @@ final class StaffGroups {
     }
   }
 
-  Map<String, List<String>> listSplitLists() {
-    return sheet.listSplitLists();
-  }
-
   /** Ends each membership that the worker has left, after which the row adds it anew. */
   void removeLeftMemberships(ContactRecord contact) {
     for (Member member : listLeftMemberships(contact)) {

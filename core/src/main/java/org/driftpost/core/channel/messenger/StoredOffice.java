@@ -3,6 +3,7 @@ package org.driftpost.core.channel.messenger;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.GroupRename;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.api.StaffEntry;
@@ -51,6 +52,11 @@ record StoredOffice(StoredMessenger messenger, StaffCommands staff) implements O
   @Override
   public void putStaff(List<StaffEntry> entries) {
     messenger.run(() -> staff.putStaff(entries));
+  }
+
+  @Override
+  public void renameGroups(List<GroupRename> renames) {
+    messenger.run(() -> staff.renameGroups(renames));
   }
 
   @Override
