@@ -7,4 +7,9 @@
 - **Cost:** One more zone's addresses for each such channel. If Y then merges too, a sender with the file between the two merges is not read until it has the later one.
   Tried: the recipient also tests every other retired zone with the same successor. That passes the test, but the file does not say which of them lay between, so each such channel would test
   as many zones as have merged, also after a single update. It was not kept, as that cost was not measured.
-- **Test:** `RetiredZoneTest`; its `messageFromASenderWithTheFileBetweenTwoMergesArrives` is expected to fail.
+- **Test:** `RetiredZoneTest`; its `messageFromASenderWithTheFileBetweenTwoMergesArrives` was expected to fail.
+
+## In release 0.6.0
+
+The variant that was tried is now in. A channel that still names a retired zone tests the addresses of each zone that has merged into the same successor: with k of them, k + 1 zones instead of 2, until the contact has confirmed the new zone.
+That is a count; the time was not measured. Other channels test no more than before.

@@ -12,8 +12,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
-import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
@@ -33,8 +33,6 @@ public final class GpsdSource implements Transport {
   private static final int MAX_LINE_BYTES = 32 * 1024;
   private static final int MODE_2D_FIX = 2;
   private static final int STATUS_SIMULATED = 8;
-  // The estimated horizontal errors in metres: in all, in longitude and in latitude.
-  private static final List<String> ERROR_FIELDS = List.of("eph", "epx", "epy");
   // As in the app.
   private static final int MAX_ERROR_METRES = 200;
   private static final long RECONNECT_MILLIS = 2000;
@@ -138,9 +136,21 @@ public final class GpsdSource implements Transport {
     }
   }
 
+  /**
+   * Returns the lower of gpsd's two horizontal estimates, which often disagree: eph, and the pair
+   * epx and epy. Returns 0 without any.
+   */
+  private static double estimateErrorMetres(JsonNode report) {
+    double axisMetres = Math.max(report.path("epx").asDouble(), report.path("epy").asDouble());
+    return DoubleStream.of(report.path("eph").asDouble(), axisMetres)
+        .filter(metres -> metres > 0)
+        .min()
+        .orElse(0);
+  }
+
   private void handleFix(Node node, JsonNode report) {
     // A wrong zone can erase the carried envelopes. Not every receiver states an error.
-    if (ERROR_FIELDS.stream().anyMatch(field -> report.path(field).asDouble() > MAX_ERROR_METRES)) {
+    if (estimateErrorMetres(report) > MAX_ERROR_METRES) {
       loop.getLog()
           .logWarning("ignored a fix from gpsd whose error exceeds " + MAX_ERROR_METRES + " m");
       return;

@@ -67,6 +67,10 @@ class GpsdSourceTest {
       }
       serveReports(gpsd, westFix.formatted("eph", 200));
       waitForZone(phone, 1 - east);
+      String eastFix =
+          "{\"class\":\"TPV\",\"mode\":3,\"lat\":0.01,\"lon\":0.99,\"eph\":%s,\"epx\":%s}\r\n";
+      serveReports(gpsd, eastFix.formatted(34, 287));
+      waitForZone(phone, east);
 
       assertThat(phone.log().toString())
           .contains("malformed report", "far from every relay", "error exceeds 200 m")

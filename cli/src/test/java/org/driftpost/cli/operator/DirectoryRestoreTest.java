@@ -131,6 +131,32 @@ class DirectoryRestoreTest {
   }
 
   @Test
+  void backupThatWasCopiedOverEarlierOnesIsRestored() throws Exception {
+    operator.run("relay", "provision", "--all");
+    runShell("mkdir backup; cp -a net backup/");
+    for (String village : List.of("Market", "Ford")) {
+      operator.run("relay", "revoke", village);
+      operator.run("relay", "provision", village);
+      runShell("cp -a net backup/");
+    }
+    runShell("rm -r net; cp -a backup/net net");
+
+    operator.run("network", "confirm");
+
+    assertThat(operator.readHealth().values()).containsExactly("waiting", "waiting");
+    assertThat(operator.getNode().runJson("contact", "list")).hasSize(2);
+  }
+
+  @Test
+  void dryRunWritesNothingToTheNode() throws Exception {
+    runShell("cp -a net/node before");
+
+    operator.run("network", "revoke", "Ford", "--dry-run");
+
+    runShell("diff -r before net/node");
+  }
+
+  @Test
   void dryRunCreatesNoMissingNode() throws IOException {
     restoreStateAlone(Files.readAllBytes(getStateFile()));
     assertThat(operator.run("network", "revoke", "Ford", "--dry-run")).contains("Network file 2");

@@ -161,7 +161,7 @@ public final class NetworkTransfer implements Extension.Factory {
     long now = nowSeconds.getAsLong();
     return site == null || keyring.getZoneKeys(network.getZoneMap().findZone(site), now).isEmpty()
         ? null
-        : network.getRelayEdition(now);
+        : keyring.getRelayEdition(now);
   }
 
   /** Returns the nearest site, or null if it is unknown. With one zone, any site will do. */
@@ -288,7 +288,7 @@ public final class NetworkTransfer implements Extension.Factory {
         plainFile = file;
         controlRecords.add(prepend(FileOffer.encode(file), OFFER));
       }
-      switchSeconds = network.getKeySchedule().findSwitchSeconds(nowSeconds.getAsLong());
+      switchSeconds = keyring.findSwitchSeconds(nowSeconds.getAsLong());
     }
 
     private void addSealedOffer(byte[] workerKey, byte kind, NetworkFile file) {

@@ -45,6 +45,10 @@ import org.jspecify.annotations.Nullable;
 public final class Keyring {
   private final NetworkFile network;
   private final @Nullable NetworkFile missedNetwork;
+
+  /** The file whose key generations apply: the missed one, if the installed one would undo them. */
+  private final NetworkFile keyFile;
+
   private final Role role;
   private final byte @Nullable [] instanceKey;
 
@@ -69,12 +73,14 @@ public final class Keyring {
     instanceKey = random == null ? null : random.nextBytes(KeySet.SECRET_BYTES);
     this.network = network;
     missedNetwork = MissedNetwork.read(records);
+    keyFile =
+        missedNetwork != null && missedNetwork.continuesKeysOf(network) ? missedNetwork : network;
     this.role = role;
     heldTicket = records.readSingle(RecordType.HELD_TICKET, HeldTicket::decode).orElse(null);
     records.readAll(RecordType.REPLACED_KEYS, HeldKeys::decode).forEach(this::addHeldKeys);
     setEnrollment(records.readSingle(RecordType.ENROLLMENT, Enrollment::decode).orElse(null));
     // The generations of another copy of the operator's directory precede those of the file.
-    int firstNumber = network.getKeySchedule().addFirstGeneration().generations().get(0).number();
+    int firstNumber = keyFile.getKeySchedule().addFirstGeneration().generations().get(0).number();
     heldSchedule =
         new KeySchedule(
             heldKeys.values().stream()
@@ -84,10 +90,15 @@ public final class Keyring {
                 .collect(toList()));
   }
 
-  /** Returns whether the file's newest generation replaces one with a higher number. */
+  /** Returns whether the file has a generation with a lower number that starts no earlier. */
   private boolean isAbandoned(KeyGeneration generation) {
-    KeySchedule schedule = network.getKeySchedule();
-    return generation.number() > schedule.getNewestNumber() && !schedule.isFollowedBy(generation);
+    List<KeyGeneration> listed = keyFile.getKeySchedule().generations();
+    return listed.stream().noneMatch(generation::hasSameKeys)
+        && listed.stream()
+            .anyMatch(
+                each ->
+                    each.number() < generation.number()
+                        && each.startSeconds() >= generation.startSeconds());
   }
 
   void setEnrollment(@Nullable Enrollment newEnrollment) {
@@ -98,7 +109,7 @@ public final class Keyring {
     if (worker != null) {
       worker.keySets().forEach(this::addWorkerKey);
     }
-    for (KeyGeneration generation : network.getKeySchedule().generations()) {
+    for (KeyGeneration generation : keyFile.getKeySchedule().generations()) {
       addHeldKeys(new HeldKeys(generation, worker == null ? null : worker.findKeySet(generation)));
     }
   }
@@ -124,6 +135,20 @@ public final class Keyring {
   /** Returns the phone's {@link MissedNetwork}, or null. */
   public @Nullable NetworkFile getMissedNetwork() {
     return missedNetwork;
+  }
+
+  /** Returns the relay edition of the current generation, if possible from the installed file. */
+  public NetworkFile getRelayEdition(long nowSeconds) {
+    KeyGeneration current =
+        keyFile.getKeySchedule().addFirstGeneration().getCurrentGeneration(nowSeconds);
+    boolean isInstalled =
+        network.getKeySchedule().generations().stream().anyMatch(current::hasSameKeys);
+    return (isInstalled ? network : keyFile).getRelayEdition(nowSeconds);
+  }
+
+  /** Returns the start of the next generation, or {@link Long#MAX_VALUE}. */
+  public long findSwitchSeconds(long nowSeconds) {
+    return keyFile.getKeySchedule().findSwitchSeconds(nowSeconds);
   }
 
   /** Returns a random key that only this object has. It is never stored. */
@@ -160,7 +185,7 @@ public final class Keyring {
 
   private List<byte[]> getEnrolledWorkerKeys(long nowSeconds) {
     return collectKeys(
-        network.getKeySchedule().getValidNumbers(nowSeconds, KeySchedule.GRACE_SECONDS),
+        keyFile.getKeySchedule().getValidNumbers(nowSeconds, KeySchedule.GRACE_SECONDS),
         secrets -> workerKeys.get(secrets.generation()));
   }
 
@@ -183,7 +208,7 @@ public final class Keyring {
       return deriveZoneKeys(zone, nowSeconds);
     }
     // The current generation is the file's, also if the clock is before its start.
-    Set<Integer> generations = network.getKeySchedule().getValidNumbers(nowSeconds, 0);
+    Set<Integer> generations = keyFile.getKeySchedule().getValidNumbers(nowSeconds, 0);
     generations.addAll(heldSchedule.getValidNumbers(nowSeconds, KeySchedule.UNWRAP_SECONDS));
     return collectKeys(
         generations,
@@ -222,7 +247,7 @@ public final class Keyring {
             ? null
             : KeyGrant.open(
                 sealed, network.getSignerKey(), enrollment.holderKey(), staticPrivateKey);
-    return enrollment == null || grant == null ? null : enrollment.applyGrant(grant, network);
+    return enrollment == null || grant == null ? null : enrollment.applyGrant(grant, keyFile);
   }
 
   /** Returns the X25519 private key of a courier's or a hub's code; null for any other node. */
@@ -276,7 +301,7 @@ public final class Keyring {
   }
 
   EnrollmentStatus getStatus(long nowSeconds, Map<Long, CodeState> issuedCodes) {
-    KeySchedule schedule = role == Role.RELAY ? heldSchedule : network.getKeySchedule();
+    KeySchedule schedule = role == Role.RELAY ? heldSchedule : keyFile.getKeySchedule();
     int generation = schedule.isEmpty() ? 0 : schedule.getCurrentGeneration(nowSeconds).number();
     Village village = home == null || isHub() ? null : network.getZoneMap().findVillage(home);
     return new EnrollmentStatus(
@@ -300,7 +325,7 @@ public final class Keyring {
     if (enrollment == null) {
       return State.MISSING;
     }
-    return enrollment.isRevokedIn(network) ? State.REVOKED : State.ENROLLED;
+    return enrollment.isRevokedIn(keyFile) ? State.REVOKED : State.ENROLLED;
   }
 
   /** Returns the held ticket until it is redeemed, is refused or expires. */
@@ -321,7 +346,7 @@ public final class Keyring {
   public @Nullable KeyGeneration findLackingGeneration(NetworkFile file) {
     return file.getKeySchedule().generations().stream()
         .filter(each -> lacksRelayGeneration(each.number()))
-        .filter(network.getKeySchedule()::isFollowedBy)
+        .filter(keyFile.getKeySchedule()::isFollowedBy)
         .findFirst()
         .orElse(null);
   }

@@ -29,6 +29,11 @@ public record KeyGeneration(
     this(number, startSeconds, new byte[0], new TreeMap<>());
   }
 
+  /** The secrets depend on the number and the start. */
+  public boolean hasSameKeys(KeyGeneration other) {
+    return number == other.number && startSeconds == other.startSeconds;
+  }
+
   /** Returns whether a file has published this generation. */
   boolean isIssued() {
     return zonePublicKeys.length > 0;

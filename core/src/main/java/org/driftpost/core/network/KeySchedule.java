@@ -32,8 +32,12 @@ public record KeySchedule(List<KeyGeneration> generations) {
   /** Returns whether {@code generation} has a higher number and a later start than the last one. */
   public boolean isFollowedBy(KeyGeneration generation) {
     return generation.number() > getNewestNumber()
-        && (isEmpty()
-            || generation.startSeconds() > generations.get(generations.size() - 1).startSeconds());
+        && generation.startSeconds() > getNewestGeneration().startSeconds();
+  }
+
+  /** Returns the last generation, or generation 0 without keys if there is none. */
+  KeyGeneration getNewestGeneration() {
+    return isEmpty() ? new KeyGeneration(0, 0) : generations.get(generations.size() - 1);
   }
 
   /**

@@ -232,6 +232,7 @@ public final class LoadedNode implements EncounterHost {
     if (ownCopies.reserveSpace(recordBytes)) {
       return true;
     }
+    relayLinks.freeDiskSpace();
     // An evicted copy occupies its space until its removal is durable.
     commit();
     return ownCopies.reserveSpace(recordBytes);
@@ -384,6 +385,10 @@ public final class LoadedNode implements EncounterHost {
   public void copyTransientState(LoadedNode previous) {
     movement.copyFix(previous.movement);
     remapFix();
+    if (Policies.isBlindRelay(network, role) && !Policies.isBlindRelay(previous.network, role)) {
+      // No link reaches these copies now, and the block log needs their space.
+      copies.eraseCache(RemovalReason.WITHDRAWN);
+    }
     endpoint.copySuspensions(previous.endpoint);
     lastEncounterSeconds = previous.lastEncounterSeconds;
   }

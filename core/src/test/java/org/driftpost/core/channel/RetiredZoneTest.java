@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bob is known in zone 0, which has merged into zone 1, and lives in zone 3. */
 class RetiredZoneTest extends EndpointPairFixture {
@@ -44,7 +43,6 @@ class RetiredZoneTest extends EndpointPairFixture {
 
   /** Alice addresses zone 1, which Bob's file does not name as a successor of zone 0. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void messageFromASenderWithTheFileBetweenTwoMergesArrives() {
     alice = new TestEndpoint(clock, mergedNetwork, 1);
     bob = new TestEndpoint(clock, mergeLowerZones(mergedNetwork, 2), 2);

@@ -34,6 +34,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rotations between real nodes, which may have missed any number of them. */
 class KeyRotationTest {
@@ -206,20 +207,57 @@ class KeyRotationTest {
     assertThat(relay.node.getNetwork().getInt(Setting.MAX_RESENDS)).isEqualTo(3);
   }
 
-  @Test
-  void relayGivesUpAHigherGenerationOfAnotherCopyForOneThatStartsLater() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void relayGivesUpAHigherGenerationOfAnotherCopyForOneThatStartsLater(boolean mergeRotates) {
     publishRotation(startUpdate(), 0);
     publishRotation(startUpdate(), 0);
+    NetworkFile lost = file;
     TestDevice relay = createDevice(file, Role.RELAY);
     network.clock.advanceSeconds(3 * DAY_SECONDS);
     file = network.file;
     file = startUpdate().build();
     file = startUpdate().build();
     publishRotation(startUpdate(), 0);
+    if (mergeRotates) {
+      publishRotation(startUpdate().setMergedFile(lost, holders), 14 * DAY_SECONDS);
+    }
 
     relay.node.updateNetwork(file);
 
     assertThat(tryDeliver(createDevice(VILLAGE), createDevice(VILLAGE), relay)).isTrue();
+  }
+
+  @Test
+  void laterFileOfARestoredDirectoryDoesNotReadmitARevokedCourier() {
+    assertMissedRevocationHolds(startUpdate());
+  }
+
+  /** Each generation is known to a device that the other copy has revoked. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rotationOfARestoredDirectoryDoesNotReadmitARevokedCourier() {
+    assertMissedRevocationHolds(startUpdate().addKeyGeneration(getNowSeconds() + 60));
+  }
+
+  private void assertMissedRevocationHolds(NetworkBuilder restoredUpdate) {
+    KeyHolder courier = createHolder(9, Kind.COURIER, 0);
+    TestDevice revoked = createDevice(courier);
+    TestDevice relay = createDevice(file, Role.RELAY);
+    NetworkFile restored = restoredUpdate.addKeyHolder(courier).set(Setting.MAX_RESENDS, 3).build();
+    restored = NetworkBuilder.startUpdate(SIGNING_KEY, restored).build();
+    publishRotation(startUpdate().revokeCertificate(courier.number()), 0);
+    TestDevice phone = createDevice(VILLAGE);
+    TestDevice uploader = createDevice(VILLAGE);
+    network.clock.advanceSeconds(2 * DAY_SECONDS);
+
+    for (TestDevice device : List.of(revoked, relay, phone, uploader)) {
+      device.node.updateNetwork(restored);
+    }
+
+    assertThat(tryDeliver(phone, revoked)).isFalse();
+    network.meet(uploader, relay);
+    assertThat(tryDeliver(uploader, phone, relay)).isTrue();
   }
 
   @Test

@@ -268,7 +268,7 @@ final class StateMerger {
         merged.network().getKeySchedule().getValidGenerations(now.getEpochSecond(), 0)) {
       long startSeconds = generation.startSeconds();
       if (generation.number() > 0
-          && baseSchedule.generations().stream().noneMatch(each -> isSame(each, generation))
+          && baseSchedule.generations().stream().noneMatch(generation::hasSameKeys)
           && (excludesPhone || startSeconds >= baseStartSeconds)) {
         return Duration.ofSeconds(Math.max(0, startSeconds - now.getEpochSecond()));
       }
@@ -277,10 +277,6 @@ final class StateMerger {
     boolean hasHigherNumber =
         merged.network().getKeySchedule().getNewestNumber() > baseSchedule.getNewestNumber();
     return excludesPhone || hasHigherNumber ? NetworkUpdate.DEFAULT_OVERLAP : null;
-  }
-
-  private static boolean isSame(KeyGeneration first, KeyGeneration second) {
-    return first.number() == second.number() && first.startSeconds() == second.startSeconds();
   }
 
   /** Returns what the operator must know before signing {@code next}. */

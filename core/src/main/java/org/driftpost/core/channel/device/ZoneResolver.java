@@ -84,10 +84,21 @@ public record ZoneResolver(
     return zones;
   }
 
-  /** A contact addresses a retired zone's successor once it has the network file that says so. */
+  /**
+   * A contact addresses a retired zone's successor once it has the network file that says so. In an
+   * earlier file, the successor may have been any zone that has since merged into the same one.
+   */
   private void addZoneAndSuccessor(int zone, IntArrayList zones) {
     addSpaceZone(zone, zones);
-    addSpaceZone(resolveZone(zone), zones);
+    int successor = resolveZone(zone);
+    if (successor != zone) {
+      addSpaceZone(successor, zones);
+      for (int neighbor : map.getNeighbors(successor)) {
+        if (map.isRetired(neighbor)) {
+          addSpaceZone(neighbor, zones);
+        }
+      }
+    }
   }
 
   private void addSpaceZone(int zone, IntArrayList zones) {

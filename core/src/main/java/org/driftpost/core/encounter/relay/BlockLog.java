@@ -275,6 +275,25 @@ final class BlockLog {
     return entries;
   }
 
+  /**
+   * Drops blocks until the disk has space for the node's records. Another program may take all that
+   * is freed, so one call drops about a quarter of them at most.
+   */
+  void freeDiskSpace() {
+    int keptCount = blockCount - Math.max(1, blockCount / PERIOD_DIVISOR);
+    while (blockCount > Math.max(0, keptCount)
+        && !node.copies().hasDiskSpace()
+        && tryDeleteVictimFile()) {
+      evictSegment();
+    }
+  }
+
+  /** Deletes the log of a node that is no longer a blind relay, so nothing would expire it. */
+  static void deleteFiles(SharedStorage storage) {
+    storage.listCacheFiles(BLOCK_PREFIX).forEach(storage::tryDelete);
+    storage.listCacheFiles(INDEX_PREFIX).forEach(storage::tryDelete);
+  }
+
   /** Returns false on a read-only disk, where an eviction would lose blocks and free no space. */
   private boolean tryDeleteVictimFile() {
     String name = findVictim().blockFile;

@@ -34,6 +34,16 @@ public final class RelayLinks {
   public RelayLinks(NodeParts node, SharedStorage storage) {
     this.node = node;
     log = Policies.isBlindRelay(node.network(), node.role()) ? new BlockLog(node, storage) : null;
+    if (log == null) {
+      BlockLog.deleteFiles(storage);
+    }
+  }
+
+  /** On a full disk, drops some of a blind relay's blocks for the sake of its own records. */
+  public void freeDiskSpace() {
+    if (log != null && !logFrozen) {
+      log.freeDiskSpace();
+    }
   }
 
   /** Returns how many envelopes a blind relay's blocks have space for; it cannot count them. */

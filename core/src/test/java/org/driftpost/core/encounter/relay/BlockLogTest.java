@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.driftpost.core.keys.TestEnrollment.SIGNING_KEY;
 
 import java.io.IOException;
 import java.util.List;
@@ -8,6 +9,9 @@ import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
@@ -206,6 +210,49 @@ class BlockLogTest {
     network.meet(phone, relay);
 
     assertThat(phone.receiveTexts()).hasSize(10);
+  }
+
+  @Test
+  void updateOnAFullDiskDisplacesOnlyTheOldestBlocks() {
+    relay.storage.setLimitBytes(10 * CAPACITY_BYTES);
+    for (int hour = 0; hour < 8; hour++) {
+      uploadOthers(400);
+      network.clock.advanceSeconds(3600);
+    }
+    // The first write on the full disk uses up the reserve.
+    relay.storage.setLimitBytes(relay.storage.getTotalBytes());
+    relay.node.setPrivateTravel(true);
+    relay.storage.setLimitBytes(relay.storage.getTotalBytes());
+    int initialCount = relay.node.getStatus().envelopeCount();
+
+    relay.node.updateNetwork(NetworkBuilder.startUpdate(SIGNING_KEY, network.file).build());
+
+    assertThat(relay.node.getNetwork().getSerialNumber()).isEqualTo(2);
+    assertThat(relay.node.getStatus().envelopeCount())
+        .isBetween(initialCount / 2, initialCount - 1);
+  }
+
+  @Test
+  void switchOfPrivacyFreesTheSpaceOfWhatNoLinkReaches() {
+    uploadOthers(400);
+    NetworkFile plain =
+        NetworkBuilder.startUpdate(SIGNING_KEY, network.file)
+            .set(Setting.PRIVACY_DELAY_SECONDS, 0)
+            .build();
+
+    relay.node.updateNetwork(plain);
+    new TestNetwork(plain, 2)
+        .createPeer(0, 0)
+        .sendCopies(network.createEnvelopes(100, 14, 0), 1)
+        .visit(relay);
+    assertThat(listFiles("cache-blocks-")).isEmpty();
+    assertThat(relay.getCounts()).hasSize(100);
+
+    relay.node.updateNetwork(
+        NetworkBuilder.startUpdate(SIGNING_KEY, plain)
+            .set(Setting.PRIVACY_DELAY_SECONDS, 3600)
+            .build());
+    assertThat(relay.getCounts()).isEmpty();
   }
 
   @Test
