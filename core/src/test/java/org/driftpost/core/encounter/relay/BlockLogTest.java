@@ -219,9 +219,6 @@ class BlockLogTest {
       uploadOthers(400);
       network.clock.advanceSeconds(3600);
     }
-    // The first write on the full disk uses up the reserve.
-    relay.storage.setLimitBytes(relay.storage.getTotalBytes());
-    relay.node.setPrivateTravel(true);
     relay.storage.setLimitBytes(relay.storage.getTotalBytes());
     int initialCount = relay.node.getStatus().envelopeCount();
 
