@@ -219,12 +219,17 @@ class BlockLogTest {
       uploadOthers(400);
       network.clock.advanceSeconds(3600);
     }
-    relay.storage.setLimitBytes(relay.storage.getTotalBytes());
     int initialCount = relay.node.getStatus().envelopeCount();
+    NetworkFile update = network.file;
 
-    relay.node.updateNetwork(NetworkBuilder.startUpdate(SIGNING_KEY, network.file).build());
+    // The first updates use up the reserve, and another program takes what they free.
+    for (int index = 0; index < 3; index++) {
+      relay.storage.setLimitBytes(relay.storage.getTotalBytes());
+      update = NetworkBuilder.startUpdate(SIGNING_KEY, update).build();
+      relay.node.updateNetwork(update);
+    }
 
-    assertThat(relay.node.getNetwork().getSerialNumber()).isEqualTo(2);
+    assertThat(relay.node.getNetwork()).isSameAs(update);
     assertThat(relay.node.getStatus().envelopeCount())
         .isBetween(initialCount / 2, initialCount - 1);
   }
