@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.driftpost.core.channel.contact.ChangedMembers.Selector;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.fact.Fact;
@@ -40,10 +41,11 @@ record GroupReconciler(
   private static final int CATCH_UP_SECONDS = Epochs.EPOCH_SECONDS;
   private static final int UNANSWERED_CATCH_UP_SECONDS = 3 * Epochs.EPOCH_SECONDS;
 
-  void reconcile(GroupRecord group) {
+  /** {@code selector} has the members whose facts or contacts may have changed. */
+  void reconcile(GroupRecord group, Selector selector) {
     finishCatchUp(getRoster(group));
     if (getRoster(group).isOwned() && !office.isPaused(getRoster(group))) {
-      signChanges(getRoster(group));
+      signChanges(getRoster(group), selector);
     }
     issueLeaves(getRoster(group));
     Roster roster = getRoster(group);
@@ -110,6 +112,7 @@ record GroupReconciler(
 
   private void finishCatchUp(Roster roster) {
     GroupRecord group = roster.group();
+    limitStartTimes(group);
     if (!group.isCatchingUp()) {
       return;
     }
@@ -126,9 +129,10 @@ record GroupReconciler(
       }
     }
     long timeoutSeconds = hasAnswer ? CATCH_UP_SECONDS : UNANSWERED_CATCH_UP_SECONDS;
-    if (awaitsAnswer && Math.abs(clock.getNowSeconds() - group.catchUpSeconds) < timeoutSeconds) {
-      changes.markGroupAt(group.id, group.catchUpSeconds + timeoutSeconds);
-    } else if (hasAnswer || !awaitsAnswer || !roster.isOwned() || !hasUnsignedMember(roster)) {
+    if (awaitsAnswer && isTimerRunning(group, group.catchUpSeconds, timeoutSeconds)) {
+      return;
+    }
+    if (hasAnswer || !awaitsAnswer || !roster.isOwned() || !hasUnsignedMember(roster)) {
       // Without any answer, signing the members anew would conflict with a lost disk's facts.
       group.catchUpSeconds = 0;
       groups.save(group);
@@ -148,13 +152,13 @@ record GroupReconciler(
   }
 
   /** Rules 7 and 8. A creator that has left changes nothing, but still signs its members anew. */
-  private void signChanges(Roster roster) {
+  private void signChanges(Roster roster, Selector selector) {
     GroupRecord group = roster.group();
     FactIssuer issuer = signer.createIssuer(group);
     boolean isInCharge = !roster.listOwnBinds().isEmpty() || roster.listOwnMembers().isEmpty();
     // A lost disk may have signed them already, and changed them since.
     boolean signsAnew = hasUnsignedMember(roster) && !group.isCatchingUp();
-    for (Member member : roster.log().getMembers()) {
+    for (Member member : selector.apply(roster.log())) {
       ContactRecord contact =
           group.isManaged ? contacts.findBySubject(member.getSubject()) : findContact(member);
       if (isInCharge && member.isPresent() && isDropped(group, member, contact)) {
@@ -322,14 +326,31 @@ record GroupReconciler(
     if (isProvisional && nowSeconds < group.provisionalSeconds + Device.SILENCE_SECONDS) {
       changes.markGroupAt(group.id, group.provisionalSeconds + Device.SILENCE_SECONDS);
     }
-    if (group.leaveSeconds != 0) {
-      if (Math.abs(nowSeconds - group.leaveSeconds) < KeyRules.LEAVER_SECONDS) {
-        changes.markGroupAt(group.id, group.leaveSeconds + KeyRules.LEAVER_SECONDS);
-      } else {
-        group.leaveSeconds = 0;
-        groups.save(group);
-      }
+    if (group.leaveSeconds != 0
+        && !isTimerRunning(group, group.leaveSeconds, KeyRules.LEAVER_SECONDS)) {
+      group.leaveSeconds = 0;
+      groups.save(group);
     }
+  }
+
+  /** Starts the timers again that a clock ahead has started. */
+  private void limitStartTimes(GroupRecord group) {
+    long seconds = clock.getEstimatedSeconds();
+    long latestSeconds = Math.max(group.catchUpSeconds, group.leaveSeconds);
+    if (clock.isTrusted() && latestSeconds > seconds + NodeClock.BACKWARD_TOLERANCE_SECONDS) {
+      group.catchUpSeconds = Math.min(group.catchUpSeconds, seconds);
+      group.leaveSeconds = Math.min(group.leaveSeconds, seconds);
+      groups.save(group);
+    }
+  }
+
+  /** If so, it marks the group for the timer's end. A jump of the clock does not end the timer. */
+  private boolean isTimerRunning(GroupRecord group, long startSeconds, long timeoutSeconds) {
+    long remainingSeconds = startSeconds + timeoutSeconds - clock.getEstimatedSeconds();
+    if (remainingSeconds > 0) {
+      changes.markGroupAt(group.id, clock.getNowSeconds() + remainingSeconds);
+    }
+    return remainingSeconds > 0;
   }
 
   /** {@code label} is null if damage has lost it. */
