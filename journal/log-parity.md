@@ -31,7 +31,7 @@ A repair undoes nothing, so the node does not treat it as a restore: no channel 
   A store without such a record, like most relays', keeps none.
 - **Crashes.** Two names alternate, and the old file goes only once the new one is synced. Recovery writes one before it deletes a retired segment.
 - **Erasure.** An old checkpoint and the remaining segments would give the XOR of an erased segment. So it is deleted with that segment, even if a full disk leaves no space for the next.
-- **Not covered:** two runs at once, and a missing file. Recovery then loses the records that they touch, so `LostContacts` stays. [ST71](bugs/ST71.md) has what that loses.
+- **Not covered by one parity:** two runs at once, and a missing file. The [second parity](#two-bad-sectors-and-the-latest-messages) covers the first.
 
 ## Measured
 
@@ -46,3 +46,36 @@ The first version also wrote a checkpoint whenever a segment closed, and in stor
 It also covered only new records. An independent test then lost the acceptance of a team, which is a change, to one block.
 
 The simulator drew the damaged file among all files, and gave up if that one had no settled commit. The new file would have diluted the damage, so it now draws among those that have one: 190 damages in 1,000 `storage` seeds, where there were 92.
+
+## Two bad sectors, and the latest messages
+
+One parity left two losses ([ST71 and KB1](bugs/ST71.md)): a second bad sector, in the log or in the parity, and any sector after the checkpoint.
+
+| Option | Cost | Result |
+|---|---|---|
+| A file of mirrors beside each segment | Up to twice the space: 3.5 kB for an office's worker, where 3.3 kB are promised | Not built |
+| A second copy of the parity | 9 kB | Not two runs in the log |
+| Reed-Solomon over the rows | A log has more than 255 rows, so a multiplication in a large field for each word, also at each start | Not built |
+| A checkpoint for each send | 3 fsyncs and 11.6 kB each | Not built |
+| **A second XOR with a coprime width, and a journal after each checkpoint** | Below | Chosen |
+
+Each bad byte is in one column of each parity. A column with one unknown byte gives it, which can leave one unknown in a column of the other. That fails only if the unknown bytes form a cycle.
+In a model of 20,000 random pairs of runs, that happened in 0% of those with 600 unknown bytes each, 0.01% with 4,200, and 0.28% with 4,608. A width of 9,217 in place of 6,913 was no better.
+The test with large records met such a cycle, since a window is a sector wider than a run. So the decoder then halves that excess, and tries again.
+
+The journals are not synced. A power loss can drop the last half minute of them, and a bad sector in those same commits then still loses them; the first commit after the start covers them again.
+
+**Wrong guesses.** The journal first omitted the seals. A bad seal before a repaired commit then looked like a torn write, and recovery dropped that commit.
+A journal of 1/256 of the capacity made a batch of 20 sends in a store of 1 MB take 4 fsyncs, so it now also uses free space, up to a segment.
+
+| Measured in memory | One parity | Two, with journals |
+|---|---|---|
+| Fsyncs for each of 2,000 sends of 150 bytes | 1.028 | 1.049 |
+| Bytes appended for each | 663 | 2,062 |
+| Fsyncs for each batch of 50 | 2.10 | 2.73 |
+| Bytes appended for each of its sends | 505 | 1,225 |
+| Fsyncs for a checkpoint, as for a new contact | 2 | 3 |
+| Bytes written / body, 2,500 live envelopes, 4 replaced in each of 50,000 commits | 1.170 | 1.300 |
+| Space for live records in 8 MB | 7,711,376 | 7,666,260 |
+
+The journals' appends reach the flash together, about twice a minute, so a busy node writes fewer pages than those bytes suggest, and a quiet one two more pages for each send.

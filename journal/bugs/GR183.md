@@ -46,3 +46,5 @@ From the code, not tested: a second introduction does not help, and a recipient 
 
 `SimulatorTest.seedsWithAParityMatchBreakNoPromise` and `OpenContactBugTest.replacementIsOfferedAfterARestoreHasLostTheFirstIntroduction` are expected to fail.
 `OpenContactBugTest.invitationConnectsAReplacementAfterARestoreHasLostTheFirstIntroduction` checks the workaround.
+
+The second parity has changed every seed's disk operations, and the two seeds no longer match. The check is unchanged, so other seeds can; none is known.

@@ -1,4 +1,4 @@
-# ST71: damage beyond the parity can take a contact's name or a device's keys (open)
+# ST71 and KB1: one or two bad sectors took a name, keys or an acknowledged message
 
 **Found by.** The simulator's kind `damage`, in which a damaged region also destroys the [parity](../log-parity.md). It is what remains of [ST61](ST61.md) and [ST62](ST62.md).
 
@@ -14,7 +14,9 @@ No message is shown under another contact's name (`ContactDamageTest.messagesOfL
 
 Release 0.4.0 stored the name in each message, and lost a contact and its keys together, which its simulator accepted.
 
-**Options.** None is built. Only the first three together would pass every seed.
+KB1, a known issue: no send waited for the parity, so one bad sector could take a message that had been acknowledged.
+
+**Options** that repair the records' loss afterwards. None is built. Only the first three together would pass every seed.
 
 | Option | Cost |
 |---|---|
@@ -25,7 +27,8 @@ Release 0.4.0 stored the name in each message, and lost a contact and its keys t
 | `recovered` takes over the nameless messages of its device | A received message does not record whether it is private, so a lost team's messages could appear as private ones. The name stays lost |
 | Checks that accept these outcomes | Two exemptions |
 
-**Why these seeds are not default ones.** With the parity destroyed in 60% of the damages, 1,000 `storage` seeds had 104 such damages, where 0.4.0 had 92. But two of the fixed seeds 1 to 800 then fail for this cause, and about 150 of 100,000 would.
-So the default seeds still meet less unrepaired damage than 0.4.0's did, and a large run needs `damage` seeds beside them.
+**Fix.** The records are no longer lost: [a second parity and two journals](../log-parity.md#two-bad-sectors-and-the-latest-messages) restore any two blocks. That entry has the cost.
 
-**Test.** Two tests of `ContactDamageTest`, and `SimulatorTest.damageSeedsBreakNoPromise`, are expected to fail.
+**Test.** `ParityTest.anyTwoRunsOfBadBytesLoseNoRecord`. The simulator's kind `damage` now takes a second sector of the log, or every file of one parity, and so do 60% of the damages in the default seeds. 1,501 `damage` seeds, with 1,171 damaged regions and 597 destroyed parities, had no violation.
+
+**Still open.** Three bad blocks, or a missing file, lose records as before. The former fault, which now destroys both parities, is the kind `loss`. `SimulatorTest.lossSeedsBreakNoPromise` and two tests of `ContactDamageTest` are expected to fail.

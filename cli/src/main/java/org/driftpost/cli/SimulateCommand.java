@@ -30,7 +30,7 @@ final class SimulateCommand extends CommandSupport implements Callable<Integer> 
       names = "--kind",
       paramLabel = "KIND",
       description =
-          "Run only the seeds of this kind: storage, conversation, keys, restores, extended, dense, alarms or damage. Repeatable.")
+          "Run only the seeds of this kind: storage, conversation, keys, restores, extended, dense, alarms, damage or loss. Repeatable.")
   private Set<Simulator.Kind> kinds = EnumSet.allOf(Simulator.Kind.class);
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: one per core.")

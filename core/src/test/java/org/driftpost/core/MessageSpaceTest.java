@@ -3,7 +3,10 @@ package org.driftpost.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
@@ -68,6 +71,21 @@ class MessageSpaceTest {
     network.meet(office, worker);
 
     assertThat(office.receiveTexts()).hasSize(4 * BURST_COUNT);
+  }
+
+  @Test
+  void staffBeyondTheStoreIsRefusedAsAWhole() {
+    List<StaffEntry> rows =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                index -> new StaffEntry("id" + index, "c" + index, "Ridge", "", "", List.of()))
+            .toList();
+
+    assertThatThrownBy(() -> office.node.getMessenger().getOffice().putStaff(rows))
+        .hasMessageContaining("--storage-bytes");
+
+    office.restart();
+    assertThat(office.node.getMessenger().listContacts()).hasSize(1);
   }
 
   private void addContacts(double storeShare) {

@@ -1,11 +1,11 @@
 package org.driftpost.core.store;
 
-import java.util.BitSet;
 import static org.driftpost.core.store.EntryFormat.COUNT_BYTES;
 import static org.driftpost.core.store.EntryFormat.LENGTH_BYTES;
 import static org.driftpost.core.store.EntryFormat.TAG_BYTES;
 import static org.driftpost.core.store.EntryFormat.readInteger;
 
+import java.util.BitSet;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 

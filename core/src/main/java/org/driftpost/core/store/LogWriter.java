@@ -315,7 +315,9 @@ final class LogWriter {
     bufferedBytes = 0;
   }
 
-  /** The seal before the buffer becomes durable with it, and its loss would look like a torn write. */
+  /**
+   * The seal before the buffer becomes durable with it, and its loss would look like a torn write.
+   */
   private void addToJournal() {
     int sealBytes = head.unsyncedBytes;
     byte[] bytes = Arrays.copyOf(seal, sealBytes + bufferedBytes);

@@ -11,9 +11,9 @@ import org.driftpost.core.store.ParityColumns.Layout;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log's redundancy, in one file for each {@link Layout}. Each has a checkpoint of the XOR of all
- * bytes, and then a journal with a copy of each later commit of other records than envelopes. One
- * file restores a run of bad bytes, and both together restore two. See journal/log-parity.md.
+ * The log's redundancy, in one file for each {@link Layout}. Each has a checkpoint of the XOR of
+ * all bytes, and then a journal with a copy of each later commit of other records than envelopes.
+ * One file restores a run of bad bytes, and both together restore two. See journal/log-parity.md.
  */
 final class Parity {
   private static final long NONE = -1;
@@ -156,7 +156,8 @@ final class Parity {
     }
     if (checkpointEnd != NONE) {
       byte[] copy = ParityFile.encodeCopy(position, bytes);
-      pendingCopies = pendingCopies != null ? pendingCopies : new ByteArrayOutputStream(copy.length);
+      pendingCopies =
+          pendingCopies != null ? pendingCopies : new ByteArrayOutputStream(copy.length);
       pendingCopies.write(copy, 0, copy.length);
     }
   }

@@ -106,7 +106,8 @@ final class RunDecoder {
     byte[][] residues = syndromes.stream().map(each -> each.bytes.clone()).toArray(byte[][]::new);
     if (!trySolve(indexes, errors, residues)) {
       return syndromes.size() > 1 && tryNarrowerWindows(first, second);
-    } else if (!Arrays.stream(residues).allMatch(each -> Arrays.equals(each, new byte[each.length]))) {
+    } else if (!Arrays.stream(residues)
+        .allMatch(each -> Arrays.equals(each, new byte[each.length]))) {
       return false;
     }
     applyErrors(indexes, errors);

@@ -70,7 +70,8 @@ final class SpaceBudget {
     for (ParityColumns.Layout layout : ParityColumns.Layout.values()) {
       checkpointBytes += layout.getWidth(parityWidthBytes) + ParityFile.CHECKPOINT_OVERHEAD_BYTES;
     }
-    currentParityBytes = checkpointBytes + 2 * Math.min(capacityBytes / JOURNAL_DIVISOR, MAX_JOURNAL_BYTES);
+    currentParityBytes =
+        checkpointBytes + 2 * Math.min(capacityBytes / JOURNAL_DIVISOR, MAX_JOURNAL_BYTES);
     overheadReserveBytes = markerBytes + currentParityBytes + checkpointBytes;
     commitReserveBytes = Math.max(Math.max(maxSegmentBytes, capacityBytes / 64), MIN_COMMIT_BYTES);
     liveLimitBytes =

@@ -49,7 +49,10 @@ final class FaultPhase {
     this.population = population;
     hasClockFaults = context.drawChance(isDense ? 0.9 : 0.35);
     this.kind = kind;
-    hasDataLoss = kind == Simulator.Kind.DAMAGE || kind == Simulator.Kind.LOSS || context.drawChance(isDense ? 0.6 : 0.3);
+    hasDataLoss =
+        kind == Simulator.Kind.DAMAGE
+            || kind == Simulator.Kind.LOSS
+            || context.drawChance(isDense ? 0.6 : 0.3);
     faultProbability = isDense ? 0.3 : 0.15;
     hasByzantinePeers = context.drawChance(0.4);
     hasDiskErrors = context.drawChance(0.5);

@@ -106,8 +106,8 @@ final class FaultyStorage implements Storage {
   }
 
   /**
-   * Makes each file of those parities read as zeros, also a later one: a running node would otherwise write a
-   * new checkpoint from its memory, and repair the log after all.
+   * Makes each file of those parities read as zeros, also a later one: a running node would
+   * otherwise write a new checkpoint from its memory, and repair the log after all.
    */
   void damageParities(List<String> prefixes) {
     damagedParityPrefixes = prefixes;

@@ -100,7 +100,10 @@ public final class Simulator {
     SimulationContext context = new SimulationContext(seed, log);
     try {
       Kind kind = getKind(seed);
-      if (kind == Kind.STORAGE || kind == Kind.DAMAGE || kind == Kind.LOSS || (kind == Kind.DENSE && seed % 10 < 2)) {
+      if (kind == Kind.STORAGE
+          || kind == Kind.DAMAGE
+          || kind == Kind.LOSS
+          || (kind == Kind.DENSE && seed % 10 < 2)) {
         runStorage(context, kind);
       } else if (kind == Kind.KEYS) {
         new KeyRun(context).run();

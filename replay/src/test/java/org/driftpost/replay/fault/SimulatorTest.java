@@ -102,9 +102,6 @@ class SimulatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "GR183: the erasure check matches parity bytes that another message has produced",
-      withExceptions = AssertionError.class)
   void seedsWithAParityMatchBreakNoPromise() throws InterruptedException {
     seedsOfFixedBugsBreakNoPromise(55025685);
     seedsOfFixedBugsBreakNoPromise(55052017);

@@ -119,6 +119,7 @@ public record StaffCommands(
         entries.stream().filter(entry -> contacts.findRow(entry.id()) == null).count();
     if (addedCount > 0) {
       store.requireHeap(contacts.getAll().size() + (int) addedCount);
+      store.messageSpace.requireStaffSpace((int) addedCount);
     }
     staffGroups.getSheetGroups().renameMovedGroups(entries);
     for (StaffEntry entry : entries) {

@@ -62,8 +62,7 @@ record StoredOffice(StoredMessenger messenger, StaffCommands staff) implements O
   @Override
   public void removeStaff(List<String> staffIds) {
     messenger.requireReady();
-    staff.removeStaff(staffIds);
-    messenger.eraseDeleted();
+    messenger.runDeletion(() -> staff.removeStaff(staffIds));
   }
 
   @Override
