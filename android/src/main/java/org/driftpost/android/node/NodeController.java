@@ -101,17 +101,7 @@ public final class NodeController {
   public CompletableFuture<?> restoreNode(Callable<InputStream> backupSource, String passphrase) {
     return execute(
         () -> {
-          Backup backup;
-          try {
-            backup = readBackup(backupSource, passphrase);
-          } catch (RefusedException e) {
-            // The page trims a new passphrase, but a backup of another origin may have the spaces.
-            if (passphrase.trim().equals(passphrase)) {
-              throw e;
-            }
-            backup = readBackup(backupSource, passphrase.trim());
-          }
-          PhoneNode.restore(directory, wrapper, clock, backup);
+          PhoneNode.restore(directory, wrapper, clock, readBackup(backupSource, passphrase));
           return openNode();
         });
   }

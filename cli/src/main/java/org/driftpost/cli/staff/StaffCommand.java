@@ -101,13 +101,15 @@ public final class StaffCommand {
   }
 
   private static String formatVillage(JsonNode village) {
-    JsonNode share = village.path("confirmed_share");
+    long messageCount = village.path("message_count").asLong();
     return COLUMNS.formatted(
         village.path("village").asText(),
         village.path("worker_count"),
         village.path("unused_card_count"),
         village.path("message_count"),
-        share.isNumber() ? (int) (100 * share.asDouble()) + "%" : "-",
+        messageCount > 0
+            ? 100 * village.path("confirmed_count").asLong() / messageCount + "%"
+            : "-",
         village.path("pending_count"),
         formatDelay(village.path("median_delay_seconds")),
         formatDelay(village.path("p90_delay_seconds")));

@@ -188,6 +188,21 @@ class DeviceTest extends PageFixture {
   }
 
   @Test
+  void passwordThatEndsInASpaceRestoresAsItWasTyped() throws Exception {
+    page.open(startPhone("Nurse"));
+    page.tapButtons("menu.title", "backup.title");
+    page.type("passphrase", "cool box ");
+    page.type("repetition", "cool box ");
+    page.tapButtons("backup.submit");
+    page.waitForText(".code", "");
+
+    TestPhone restored =
+        restorePhone("Nurse", Path.of(page.listTexts(".code").get(0)), "cool box ");
+
+    assertThat(restored.listField(Route.GET_STATUS, "code")).contains("restored");
+  }
+
+  @Test
   void backupThatCannotBeWrittenIsNoOutage() throws Exception {
     // The backup's name adds a date to this one, and then exceeds 255 bytes.
     page.open(startPhone("Nurse", TestNode.create(root, "n".repeat(240))));

@@ -75,9 +75,10 @@ class StaffTest extends PageFixture {
     page.waitForText(".notice", "neither reads nor writes");
     page.open(office);
     page.tapButtons("menu.title", "staff.title");
-    page.waitForTexts("#screen .preview", "No messages yet", "50% of 2 confirmed");
+    page.waitForTexts(
+        "#screen .preview", "No messages yet · Unused cards: 1", "50% of 2 confirmed");
     page.tap("#screen .name", "Ridge");
-    page.waitForText("dialog", "Half were confirmed within 1 h");
+    page.waitForText("dialog", "half took at most 1 h");
   }
 
   @Test

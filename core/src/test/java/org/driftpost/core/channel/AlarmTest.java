@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.Alarm;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
@@ -229,6 +230,25 @@ class AlarmTest extends GroupFixture {
     alice.fetch(bob.takeEnvelopes());
 
     assertThat(countAcknowledged(id)).isOne();
+  }
+
+  @Test
+  void teamAlarmOfAnOfferedPhoneIsAcknowledgedBeforeTheDecision() {
+    addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    createGroup(false, "ben", "cai");
+    TestEndpoint newPhone = replaceDevice("ben");
+    exchangeAll(1);
+    acceptGroup(newPhone);
+    exchangeAll(RECEIPT_HOURS);
+    long id = newPhone.getMessenger().sendAlarm("group", new byte[1], TTL_SECONDS, null, ALARM);
+    exchangeAll(1);
+
+    cai.getMessenger().acknowledgeAlarm(id);
+    exchangeAll(1);
+
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
+    assertThat(newPhone.getMessenger().findSentMessage(id).acknowledgedCount()).isOne();
   }
 
   @Test

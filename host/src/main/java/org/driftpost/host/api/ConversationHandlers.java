@@ -38,7 +38,11 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
     List<Conversation> current = new ArrayList<>();
     ArrayNode removedIds = Json.createArray();
     for (Conversation conversation : listing.conversations()) {
-      if (conversation.contact().state() == Contact.State.REMOVED) {
+      boolean isKept =
+          parameters.getFlag("include_departed")
+              && conversation.contact().staffId() != null
+              && conversation.lastItem() != null;
+      if (conversation.contact().state() == Contact.State.REMOVED && !isKept) {
         removedIds.add(formatId(conversation.contact().id()));
       } else {
         current.add(conversation);
@@ -50,8 +54,11 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
 
   JsonNode getConversation() {
     parameters.checkExclusive("before", "after");
-    Contact contact = findContact();
-    long id = contact.id();
+    parameters.checkExclusive("contact", "contact_id");
+    Contact known =
+        parameters.has("contact_id") ? messenger.findContact(parameters.getId("contact_id")) : null;
+    // A departed worker's messages stay readable.
+    long id = (known != null && known.staffId() != null ? known : findContact()).id();
     int limit = parameters.getCount("limit", MAX_ITEM_COUNT, DEFAULT_ITEM_COUNT);
     boolean forward = parameters.has("after");
     String cursor = parameters.getOptionalText(forward ? "after" : "before");

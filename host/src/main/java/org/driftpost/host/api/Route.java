@@ -65,7 +65,7 @@ public enum Route {
   SET_CURSOR(OWNER, "PUT /v1/cursors", "name sequence_number"),
   DELETE_CURSOR(OWNER, "DELETE /v1/cursors", "name"),
   LIST_OUTBOX(PAGE, "GET /v1/outbox", "contact limit before after id state"),
-  LIST_CONVERSATIONS(PAGE, "GET /v1/conversations", "since"),
+  LIST_CONVERSATIONS(PAGE, "GET /v1/conversations", "since include_departed"),
   GET_CONVERSATION(
       PAGE, "GET /v1/conversation", "contact contact_id limit before after from_unread"),
   DELETE_CONVERSATION(PAGE, "DELETE /v1/conversation", "contact contact_id"),

@@ -1,6 +1,7 @@
 package org.driftpost.host.storage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -76,8 +77,19 @@ public record Backup(byte[] archive) {
     if (!Arrays.equals(header, FILE_HEADER)) {
       throw new MalformedDataException(description + " is not a Driftpost backup of version 1");
     }
-    return new Backup(
-        PassphraseCipher.open(secretSource.getSecret(), readArchive(input), description));
+    byte[] secret = secretSource.getSecret();
+    byte[] sealed = readArchive(input);
+    try {
+      return new Backup(PassphraseCipher.open(secret, sealed, description));
+    } catch (RefusedException wrongSecret) {
+      // The page trims a new passphrase, but a backup of another origin may have the spaces.
+      String passphrase = new String(secret, UTF_8);
+      String trimmed = passphrase.replaceAll("^[\\s\\p{Z}]+|[\\s\\p{Z}]+$", "");
+      if (trimmed.equals(passphrase)) {
+        throw wrongSecret;
+      }
+      return new Backup(PassphraseCipher.open(trimmed.getBytes(UTF_8), sealed, description));
+    }
   }
 
   /** Writes a new file; an existing one is an error. */

@@ -331,8 +331,7 @@ record ContactBinder(
 
   void block(ContactRecord contact) {
     contact.status = ContactRecord.Status.REMOVED;
-    contact.blockSerial = contacts.getBlockSerial() + 1;
-    contact.unblockSerial = ContactRecord.STILL_BLOCKED;
+    contact.startBlock(contacts.getBlockSerial() + 1);
     contact.blockIncarnation = identity.getIncarnation();
   }
 

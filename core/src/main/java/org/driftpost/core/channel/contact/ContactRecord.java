@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,11 @@ final class ContactRecord {
   static final int STILL_BLOCKED = Integer.MAX_VALUE;
 
   private static final int VERSION = 1;
+
+  /** In the byte of the status. */
+  private static final int HAS_EARLIER_BLOCKS = 0x40;
+
+  private static final int MAX_EARLIER_BLOCK_COUNT = 16;
 
   /** Random and nonzero. Messages and drafts refer to it. */
   final long id;
@@ -85,6 +91,9 @@ final class ContactRecord {
 
   int unblockSerial;
 
+  /** The two serials of each earlier block, the oldest first. */
+  private int[] earlierBlockSerials = new int[0];
+
   /** This node's incarnation at the latest block. */
   long blockIncarnation;
 
@@ -124,6 +133,32 @@ final class ContactRecord {
 
   boolean isBlocked() {
     return unblockSerial == STILL_BLOCKED;
+  }
+
+  /** Beyond the limit, the two oldest blocks count as one, which withholds more, never less. */
+  void startBlock(int serial) {
+    if (blockSerial != 0) {
+      int[] serials = Arrays.copyOf(earlierBlockSerials, earlierBlockSerials.length + 2);
+      serials[serials.length - 2] = blockSerial;
+      serials[serials.length - 1] = Math.min(unblockSerial, serial);
+      if (serials.length > 2 * MAX_EARLIER_BLOCK_COUNT) {
+        serials[2] = serials[0];
+        serials = Arrays.copyOfRange(serials, 2, serials.length);
+      }
+      earlierBlockSerials = serials;
+    }
+    blockSerial = serial;
+    unblockSerial = STILL_BLOCKED;
+  }
+
+  /** Returns whether it was blocked when the node's count of decisions was {@code serial}. */
+  boolean wasBlockedAt(int serial) {
+    for (int index = 0; index < earlierBlockSerials.length; index += 2) {
+      if (earlierBlockSerials[index] <= serial && serial < earlierBlockSerials[index + 1]) {
+        return true;
+      }
+    }
+    return blockSerial <= serial && serial < unblockSerial;
   }
 
   /** Returns the node's count of decisions after the latest about this contact. */
@@ -176,7 +211,12 @@ final class ContactRecord {
   }
 
   void encode(ByteBuffer output) {
-    output.put((byte) VERSION).putLong(id).put((byte) status.ordinal());
+    boolean hasEarlierBlocks = earlierBlockSerials.length > 0;
+    output.put((byte) VERSION).putLong(id);
+    output.put((byte) (status.ordinal() | (hasEarlierBlocks ? HAS_EARLIER_BLOCKS : 0)));
+    if (hasEarlierBlocks) {
+      Fields.putIntList(output, earlierBlockSerials);
+    }
     Fields.putString(output, name);
     output.putLong(deviceId).putLong(introducerId);
     Fields.putVarints(output, claimantId, usedHandshakeId, invitationSerial);
@@ -199,8 +239,13 @@ final class ContactRecord {
 
   static ContactRecord decode(ByteBuffer input) {
     Fields.getVersion(input, VERSION);
+    long id = input.getLong();
+    int flags = input.get();
+    int[] earlierBlocks = (flags & HAS_EARLIER_BLOCKS) == 0 ? new int[0] : Fields.getIntList(input);
     ContactRecord contact =
-        new ContactRecord(input.getLong(), Status.values()[input.get()], Fields.getString(input));
+        new ContactRecord(
+            id, Status.values()[flags & ~HAS_EARLIER_BLOCKS], Fields.getString(input));
+    contact.earlierBlockSerials = earlierBlocks;
     contact.deviceId = input.getLong();
     contact.introducerId = input.getLong();
     contact.claimantId = Fields.getLongVarint(input);

@@ -204,7 +204,11 @@ public record Directory(
       return Route.AWAITING_FACTS;
     }
     if (roster.isExcluded()) {
-      return Route.REFUSED;
+      // A refusal is permanent, and a Bind of this same device may yet follow its Retire.
+      Member ownMember = own == null || roster.isRevoked() ? null : rules.facts().getMember(own);
+      return ownMember != null && ownMember.getStatus() == Member.Status.AWAITING_DEVICE
+          ? Route.AWAITING_FACTS
+          : Route.REFUSED;
     }
     if (group.acceptedLeaveCount == GroupRecord.NOT_ACCEPTED
         || roster.listOwnLeaves().stream()
@@ -410,6 +414,13 @@ public record Directory(
   public boolean isRecipient(long groupId, GroupHead head, long deviceId) {
     Roster roster = findRoster(groupId);
     return roster != null && Recipients.isRecipient(roster, head, deviceId);
+  }
+
+  /** Returns whether the conversation is a group whose traffic may go to the device now. */
+  public boolean isReachableMember(long conversationId, long deviceId) {
+    Roster roster = findRoster(conversationId);
+    Member member = roster == null ? null : roster.findActiveMember(deviceId);
+    return roster != null && member != null && roster.isAccepted() && roster.isReachable(member);
   }
 
   /** Returns the subject whose present or else latest former device that is, or 0. */

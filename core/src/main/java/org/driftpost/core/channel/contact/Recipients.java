@@ -93,7 +93,7 @@ final class Recipients {
     }
     for (ContactRecord user : users) {
       if (user.unblockSerial > head.blockSerial()) {
-        if (user.blockSerial <= head.blockSerial()) {
+        if (user.wasBlockedAt(head.blockSerial())) {
           return null;
         }
         standing = Standing.MISSED;

@@ -124,7 +124,8 @@ record AlarmAcknowledgments(
   private boolean isDue(InboxEntry entry, Device device) {
     return getEndSeconds(entry) > clock.getWallSeconds()
         && !isInformed(entry, device)
-        && directory.admitPrivate(device.getId()).verdict() == Admission.Verdict.ACCEPT;
+        && (directory.admitPrivate(device.getId()).verdict() == Admission.Verdict.ACCEPT
+            || directory.isReachableMember(entry.getHeader().conversationId(), device.getId()));
   }
 
   private boolean isInformed(InboxEntry entry, Device device) {

@@ -19,12 +19,12 @@ function toSearchKey(text) {
 
 function getSearchKey(item) {
   if (!searchKeysByItem.has(item)) {
-    searchKeysByItem.set(item, toSearchKey(item.name));
+    searchKeysByItem.set(item, toSearchKey(`${item.name} ${item.staff_id || ''}`));
   }
   return searchKeysByItem.get(item);
 }
 
-/** Returns the items whose `name` contains every word of `query`. Items must be immutable. */
+/** Returns the items whose `name` or `staff_id` contains every word of `query`. Items must be immutable. */
 export function filterByName(items, query) {
   const words = toSearchKey(query)
     .split(/[\s,]+/)

@@ -2,7 +2,7 @@
 
 import { IS_APP, callApi, callSlowApi, getConnectionError } from './api/client.js';
 import { ApiError, ignoreApiError } from './api/errors.js';
-import { canWriteTo, getCondition, hasEndedMembership } from './chat/states.js';
+import { getCondition, needsDecision } from './chat/states.js';
 import { Signal, coalesceCalls } from './tasks.js';
 
 // The poll finds a hung node. Expiry raises no event, so every few polls refresh everything.
@@ -54,10 +54,6 @@ export function compareNames(first, second) {
   return nameCollator.compare(first.name, second.name);
 }
 
-function needsDecision(conversation) {
-  return !canWriteTo(conversation) && !hasEndedMembership(conversation);
-}
-
 function compareConversations(first, second) {
   const getTime = ({ last_message: message }) => (message ? message.stored : '');
   const [firstTime, secondTime] = [getTime(first), getTime(second)];
@@ -102,7 +98,7 @@ export const refreshStore = coalesceCalls(async () => {
   try {
     const [newStatus, result, newAlarms] = await Promise.all([
       fetchStatus(),
-      callApi('GET', '/v1/conversations', revision ? { since: revision } : {}),
+      callApi('GET', '/v1/conversations', { include_departed: true, ...(revision && { since: revision }) }),
       callApi('GET', '/v1/alarms', { limit: MAX_ALARM_COUNT }),
     ]);
     status = newStatus;

@@ -65,6 +65,8 @@ const BUTTON_FACTORIES = {
   group_left: () => null,
   group_removed: () => null,
   group_deserted: () => null,
+  group_incomplete: () => null,
+  worker_departed: () => null,
   invited: createInvitationButton,
   connecting: () => null,
   unanswered: createInvitationButton,

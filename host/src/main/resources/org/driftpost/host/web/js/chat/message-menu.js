@@ -51,8 +51,9 @@ export function getResendKey({ delivered_count: deliveredCount, recipient_count:
   return recipientCount > 1 && deliveredCount > 0 ? 'message.resend_others' : 'message.resend';
 }
 
-function createRecipientRow({ name, state, acknowledged }) {
-  const stateKey = acknowledged ? 'alarm.acknowledged' : `state.${state}`;
+function createRecipientRow({ name, state, acknowledged, expires }) {
+  const deliveryKey = isStoppedEarly({ state, expires }) ? 'state.unconfirmed.stopped' : `state.${state}`;
+  const stateKey = acknowledged ? 'alarm.acknowledged' : deliveryKey;
   const stateLine = createElement('small', {}, translate(stateKey));
   return createElement(
     'div.row',
@@ -63,8 +64,8 @@ function createRecipientRow({ name, state, acknowledged }) {
 }
 
 /** Shows a group message's members in `list`, those that lack it first, and returns its element. */
-function renderRecipients(list, members) {
-  const recipients = members.map((member) => ({ ...member, state: member.lost ? 'refused' : member.state }));
+function renderRecipients(list, members, { expires }) {
+  const recipients = members.map((member) => ({ ...member, expires, state: member.lost ? 'refused' : member.state }));
   const hasMessage = ({ state }) => state === 'delivered';
   list.setItems([...recipients.filter((each) => !hasMessage(each)), ...recipients.filter(hasMessage)]);
   return list.element;
@@ -106,7 +107,7 @@ function describeMessage(list, message, recipients) {
     message.possible_duplicate && createParagraph('chat.possible_duplicate.text'),
     ['queued', 'sent'].includes(state) &&
       createParagraph('message.expires', { time: formatDayAndTime(message.expires) }),
-    recipients && renderRecipients(list, recipients),
+    recipients && renderRecipients(list, recipients, message),
   ];
   const items = [
     message.can_resend && {

@@ -54,8 +54,17 @@ export function getCondition(contact) {
   if (group && group.owned && group.managed && !group.announce_only) {
     return 'office_team';
   }
-  const isDeserted = group && !group.owned && state === 'established' && group.member_ids.length === 0;
-  return isDeserted ? 'group_deserted' : problem || state;
+  if (group && !group.owned && state === 'established' && group.member_ids.length === 0) {
+    return group.managed && !group.announce_only ? 'group_incomplete' : 'group_deserted';
+  }
+  return state === 'removed' && contact.staff_id ? 'worker_departed' : problem || state;
+}
+
+/** Returns whether messages wait for the owner's answer. Other conditions only inform. */
+export function needsDecision(contact) {
+  const { problem, state } = contact;
+  const isProblem = Boolean(problem) && !['unanswered', 'departed', 'office_revoked'].includes(problem);
+  return (state === 'introduced' || isProblem) && !hasEndedMembership(contact);
 }
 
 /** Returns whether the contact is another person's announcement list. */

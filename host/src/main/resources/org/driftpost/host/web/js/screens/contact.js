@@ -78,6 +78,9 @@ function isBlockable({ group, problem, safety_number: number, has_replaced_phone
 
 function getRemovalTextKey(contact) {
   const { group } = contact;
+  if (contact.staff_id) {
+    return 'remove.worker';
+  }
   if (!group) {
     return isBlockable(contact) ? 'remove.text' : 'remove.unblocked';
   }
@@ -138,6 +141,7 @@ function createBody(memberList, contact) {
   const { contact_id, name, state, group } = contact;
   const isStaffGroup = group && group.owned && group.managed;
   const isMember = group && state !== 'introduced' && !hasEndedMembership(contact) && !isStaffGroup;
+  const isAccepted = !['introduced', 'removed'].includes(state);
   const markAllRead = () =>
     changeNode('POST', '/v1/read-marks', { contact_id, all: true }).then(goBack);
   const menu = [
@@ -146,7 +150,7 @@ function createBody(memberList, contact) {
         openScreen('invitation', contact_id),
       ),
     contact.unread_count > 0 && createMenuItem('contact.mark_read', 'doubleCheck', markAllRead),
-    state !== 'introduced' &&
+    isAccepted &&
       createMenuItem('rename.title', 'edit', () => openRenameDialog(contact)),
     isMember &&
       group.owned &&
@@ -157,18 +161,18 @@ function createBody(memberList, contact) {
     contact.has_replaced_phone &&
       createMenuItem('report.title', 'warning', () => openScreen('report', contact_id)),
     !group &&
-      state !== 'introduced' &&
+      isAccepted &&
       createMenuItem('contact.replace', 'phone', () => confirmReplacement(contact)),
     isMember &&
       !(group.owned && group.announce_only) &&
       createMenuItem('leave.menu', 'back', () => confirmLeaving(contact), { isDanger: true }),
     createMenuItem('contact.clear', 'trash', () => confirmClearing(contact), { isDanger: true }),
-    createMenuItem(
-      group ? 'group.remove' : 'contact.remove',
-      'cancel',
-      () => confirmRemoval(contact),
-      { isDanger: true },
-    ),
+    state !== 'removed' &&
+      // The office can remove a group that has left the sheet, and so has no members.
+      !(isStaffGroup && group.member_ids.length > 0) &&
+      createMenuItem(group ? 'group.remove' : 'contact.remove', 'cancel', () => confirmRemoval(contact), {
+        isDanger: true,
+      }),
   ];
   return [
     createUserText('h2.contact-name', name),
@@ -183,7 +187,7 @@ function createBody(memberList, contact) {
       createParagraph('contact.restored', { time: formatDayAndTime(contact.restored) }),
     createElement('div.menu', {}, menu),
     group && createElement('h2', {}, translate('group.members')),
-    group ? renderMembers(memberList, group) : createSafetyNumber(contact),
+    group ? renderMembers(memberList, group) : state !== 'removed' && createSafetyNumber(contact),
   ];
 }
 

@@ -21,12 +21,17 @@ import { openLanguageDialog } from './menu.js';
 import { createCarryQuestion, describeTrip } from './travel.js';
 import { getWarningTitleKey, listOpenWarnings } from './warnings.js';
 
+const LONG_NAME_WITH_SUFFIX = /^(.{16,}) (\([^()]+\))$/;
+
 /** Returns the row's second line: the most important of the state, the draft and the last message. */
 function getPreview(conversation) {
   const { draft, last_message: message, refused_count: refusedCount } = conversation;
   const condition = getCondition(conversation);
   if (condition === 'office_team') {
     return { icon: 'people', text: translate('contact.office_team') };
+  }
+  if (condition === 'group_incomplete') {
+    return { icon: 'clock', text: translate('contact.group_incomplete') };
   }
   if (!canWriteTo(conversation) || condition === 'unanswered') {
     return { icon: 'warning', text: translate(`contact.${condition}`), isProblem: true };
@@ -55,6 +60,14 @@ function getPreview(conversation) {
   };
 }
 
+/** A long name is cut before the ID that tells namesakes apart. */
+function createName(name) {
+  const match = LONG_NAME_WITH_SUFFIX.exec(name);
+  return match
+    ? createUserText('span.name.split', [createElement('span', {}, match[1]), createElement('span.suffix', {}, match[2])])
+    : createUserText('span.name', name);
+}
+
 function createRow(conversation) {
   const { contact_id: contactId, name, unread_count: count, last_message: message } = conversation;
   const { icon, text, isProblem } = getPreview(conversation);
@@ -67,7 +80,7 @@ function createRow(conversation) {
       formatDigits(count),
     );
   const lines = [
-    createElement('span.line', {}, createUserText('span.name', name), time),
+    createElement('span.line', {}, createName(name), time),
     createElement(
       isProblem ? 'span.line.problem' : 'span.line',
       {},
