@@ -29,6 +29,13 @@ public record KeySchedule(List<KeyGeneration> generations) {
     return isEmpty() ? 0 : generations.get(generations.size() - 1).number();
   }
 
+  /** Returns whether {@code generation} has a higher number and a later start than the last one. */
+  public boolean isFollowedBy(KeyGeneration generation) {
+    return generation.number() > getNewestNumber()
+        && (isEmpty()
+            || generation.startSeconds() > generations.get(generations.size() - 1).startSeconds());
+  }
+
   /**
    * Returns the current generation, then the future ones and those that were replaced less than
    * {@code retentionSeconds} ago.
@@ -63,6 +70,15 @@ public record KeySchedule(List<KeyGeneration> generations) {
     return getValidGenerations(nowSeconds, 0).get(0);
   }
 
+  /** Returns the first start after {@code nowSeconds}, or {@link Long#MAX_VALUE}. */
+  public long findSwitchSeconds(long nowSeconds) {
+    return generations.stream()
+        .mapToLong(KeyGeneration::startSeconds)
+        .filter(startSeconds -> startSeconds > nowSeconds)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Returns this schedule, or generation 0 without keys if it is empty. */
   public KeySchedule addFirstGeneration() {
     return isEmpty() ? new KeySchedule(Collections.singletonList(new KeyGeneration(0, 0))) : this;
@@ -77,9 +93,10 @@ public record KeySchedule(List<KeyGeneration> generations) {
   /**
    * Returns the current generation and at most one next. Of several that have not started, only the
    * newest excludes every revoked holder. It takes the earliest start, since frequent revocations
-   * would otherwise postpone the switch for ever.
+   * would otherwise postpone the switch for ever. The replaced generation stays until {@code
+   * confirmedSeconds} has reached a published switch.
    */
-  KeySchedule removeExpired(long nowSeconds) {
+  KeySchedule removeExpired(long nowSeconds, long confirmedSeconds) {
     List<KeyGeneration> remaining = new ArrayList<>(getValidGenerations(nowSeconds, 0));
     if (remaining.size() > 2) {
       List<KeyGeneration> future = remaining.subList(1, remaining.size());
@@ -89,6 +106,12 @@ public record KeySchedule(List<KeyGeneration> generations) {
       // The secrets depend on the start, and a published number must keep its secrets.
       int number = newest.number() + (newest.isIssued() ? 1 : 0);
       remaining.add(new KeyGeneration(number, startSeconds));
+    }
+    int index = isEmpty() ? 0 : generations.indexOf(remaining.get(0));
+    if (index > 0
+        && remaining.get(0).isIssued()
+        && remaining.get(0).startSeconds() > confirmedSeconds) {
+      remaining.add(0, generations.get(index - 1));
     }
     return new KeySchedule(remaining);
   }

@@ -47,6 +47,11 @@ public final class MovementTracker {
   private long nearSiteMillis;
   private boolean stationary;
 
+  /** {@link #getBootSeconds} at the latest fix or at the start, and whether it was trusted. */
+  private long bootSeconds;
+
+  private boolean isBootTimeKnown;
+
   /** The sensed travel since the latest fix, less the rest that followed it. */
   private long netTravelMillis;
 
@@ -60,6 +65,8 @@ public final class MovementTracker {
     routes = RouteTable.getShared(network.getZoneMap());
     stationary = role == Role.RELAY;
     motion = new MotionTimer(hostClock);
+    bootSeconds = getBootSeconds();
+    isBootTimeKnown = clock.isTrusted();
     nearSiteMillis = hostClock.getMonotonicMillis() - (long) DAY_MILLIS;
     store.forEach(
         RecordType.MOVEMENT,
@@ -120,18 +127,32 @@ public final class MovementTracker {
   /** Continues with the sensor readings of a tracker that a reload has replaced. */
   public void copyFix(MovementTracker previous) {
     if (position == null) {
-      // A failed commit may have lost the move to that fix's zone.
-      boolean sameZone = previous.getCurrentZone() == getCurrentZone();
-      position = sameZone ? previous.position : null;
-      site = sameZone ? previous.site : null;
-      if (position != null && site != null) {
-        // An update may have moved the site, or added a nearer one.
-        Position currentSite = findSite(position);
-        site = network.getZoneMap().findZone(currentSite) == getCurrentZone() ? currentSite : site;
-      }
+      // A failed commit may have lost the move to that fix's zone. An update's commit includes it.
+      boolean isStored =
+          previous.getCurrentZone() == getCurrentZone()
+              || previous.network.getSerialNumber() != network.getSerialNumber();
+      position = isStored ? previous.position : null;
+      site = isStored ? previous.site : null;
     }
     motion = previous.motion;
     netTravelMillis = previous.netTravelMillis;
+  }
+
+  /**
+   * Maps the fix, or after a restart its site, to the present sites and zones, which an update may
+   * have changed. The fix keeps its age. Returns whether the current zone has changed.
+   */
+  public boolean remapFix() {
+    if (site == null) {
+      return false;
+    }
+    int previousZone = getCurrentZone();
+    site = findSite(position == null ? site : position);
+    int zone = network.getZoneMap().findZone(site);
+    if (zone != previousZone) {
+      recordZone(zone);
+    }
+    return getCurrentZone() != previousZone;
   }
 
   /** Writes what the stay needs after a kill. It has the site, and never the fix. */
@@ -308,9 +329,28 @@ public final class MovementTracker {
       history = new MovementHistory();
     }
     int nightSeconds = network.getInt(Setting.NIGHT_HOUR_UTC) * Durations.HOUR_SECONDS;
-    if (history.recordFix(routes.resolveZone(zone), clock.getNowSeconds(), nightSeconds)) {
+    boolean hasJumped = followClockJump();
+    if (history.recordFix(routes.resolveZone(zone), clock.getNowSeconds(), nightSeconds)
+        || hasJumped) {
       storeHistory();
     }
+  }
+
+  /** A jump of the date is no night in the present zone. Returns whether the history changed. */
+  private boolean followClockJump() {
+    long jumpSeconds = getBootSeconds() - bootSeconds;
+    bootSeconds += jumpSeconds;
+    boolean hasJumped = jumpSeconds > NodeClock.BACKWARD_TOLERANCE_SECONDS && isBootTimeKnown;
+    isBootTimeKnown = clock.isTrusted();
+    if (hasJumped) {
+      history.shiftTimes(jumpSeconds);
+    }
+    return hasJumped;
+  }
+
+  /** Returns the date at which the monotonic clock was 0. */
+  private long getBootSeconds() {
+    return clock.getNowSeconds() - hostClock.getMonotonicMillis() / 1000;
   }
 
   private void storeHistory() {
