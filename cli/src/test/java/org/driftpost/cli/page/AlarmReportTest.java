@@ -85,6 +85,7 @@ class AlarmReportTest extends PageFixture {
 
     assertDialogStaysOpen();
     page.tapButtons("action.close", "action.back");
+    page.waitForText(".own-alarm", "Not sent");
     page.reload();
     page.waitForText(".own-alarm", "Not sent");
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.driftpost.host.api.Route;
@@ -47,7 +48,9 @@ class OfficePageTest extends PageFixture {
     page.reload();
     page.openChat("Sita");
     page.waitForTexts(".incoming .text", "last report");
-    page.waitUntil("the read mark", () -> office.getUnreadCount() == 0);
+    page.waitUntil(
+        "the read mark",
+        () -> office.listField(Route.LIST_INBOX, "unread").equals(List.of("false")));
     assertThat(page.listTexts(".composer")).isEmpty();
     page.tap(".chat-title", "");
     page.waitForTexts("#screen .menu-item", "Delete all messages");
@@ -147,6 +150,21 @@ class OfficePageTest extends PageFixture {
 
     page.waitForText(".recipients .row", "Stopped, not confirmed");
     assertThat(office.execute(Route.LIST_OUTBOX).at("/0/state").asText()).isEqualTo("sent");
+  }
+
+  @Test
+  void usedCardIsRefusedBeforeTheQuestion() throws Exception {
+    TestPhone ram = startPhone("Ram");
+    String card = office.getCommands().run("invite", "show", "Ram");
+    ram.accept("Office", card);
+    page.open(ram);
+    page.tapButtons("add.title", "accept.title");
+    page.type("code", card);
+
+    page.tapButtons("accept.submit");
+
+    page.waitForText("#screen .error", "already used");
+    assertThat(page.listTexts("dialog")).isEmpty();
   }
 
   private TestPhone startWorker(String name) throws IOException {

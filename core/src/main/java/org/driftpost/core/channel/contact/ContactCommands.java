@@ -78,6 +78,11 @@ public record ContactCommands(
           "card_other_worker",
           "this phone has used another worker's card, and has that person's messages and colleagues; wipe it before it passes to someone else");
     }
+    if (suffix != null) {
+      // The owner is not asked about a card that the acceptance would refuse.
+      invitations.checkContent(Invitation.parse(uri));
+      checkUnused(Invitation.parse(uri), rules.findContact(deviceId));
+    }
     return suffix == null
         ? null
         : new Card(
@@ -85,6 +90,13 @@ public record ContactCommands(
                 ? offices.getName(deviceId)
                 : HeaderReceiver.toValidName(suffix.officeName(), "office"),
             offices.isAuthorized(deviceId));
+  }
+
+  private void checkUnused(Invitation invitation, @Nullable ContactRecord holder) {
+    if (holder != null && invitations.wasAccepted(invitation)) {
+      throw new RefusedException(
+          "invitation_used", "the invitation was already accepted as '" + holder.name + "'");
+    }
   }
 
   /** Returns the contacts, removed ones too, whose card that office has answered. */
@@ -122,10 +134,7 @@ public record ContactCommands(
     ContactRecord known = findInviter(typedName, deviceId);
     Device device = devices.find(deviceId);
     ContactRecord holder = known != null ? known : rules.findContact(deviceId);
-    if (holder != null && invitations.wasAccepted(invitation)) {
-      throw new RefusedException(
-          "invitation_used", "the invitation was already accepted as '" + holder.name + "'");
-    }
+    checkUnused(invitation, holder);
     // An office issues a new card only after it has voided the earlier one.
     if (card == null
         && holder != null

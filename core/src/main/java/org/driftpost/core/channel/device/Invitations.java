@@ -79,6 +79,11 @@ public record Invitations(
   /** Refuses an invitation that this node cannot accept. It changes nothing. */
   public void check(Invitation invitation) {
     requireHandshake();
+    checkContent(invitation);
+  }
+
+  /** The part of {@link #check} that needs no clock, position or space. */
+  public void checkContent(Invitation invitation) {
     if (Arrays.equals(invitation.staticKey(), identity.getPublicKey())) {
       throw new RefusedException(
           "invitation_own", "this node created the invitation; the contact must accept it");
