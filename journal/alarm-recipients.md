@@ -19,6 +19,8 @@ sent an alarm to nobody without a sign, or not to the present team, supervisor o
 - A restored phone that its office had not yet accepted wrote to a colleague who had departed since the backup, and whose phone still answered (4 of 150). The office's contacts are now `unanswered` until the office answers.
 - The check itself first expected alarms to pass a `restore_unconfirmed` contact, which only its owner can accept. It now accepts those after the alarm, and still requires the arrival.
 
+Real daemons of 0.5.0 were left with a former team, a departed supervisor and a former office. Upgrading the phones replaced the team and the office, and warned of the supervisor, whom upgrading the office then replaced too.
+
 ## Limits
 
 - A phone whose row is deleted, and that gets no other card, is not told. It warns after a week without an answer.

@@ -101,5 +101,6 @@
   <string name="alarms_channel">Alarmas</string>
   <string name="alarm_received">¡Alarma! Toque para ver quién necesita ayuda.</string>
   <string name="alarm_acknowledged">Alguien confirmó su alarma</string>
+  <string name="alarm_recipient_unreachable">Puede que su alarma no llegue a todos</string>
   <string name="update_ready">Hay una nueva versión de Driftpost lista</string>
 </resources>

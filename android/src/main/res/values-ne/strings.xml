@@ -101,5 +101,6 @@
   <string name="alarms_channel">अलार्म</string>
   <string name="alarm_received">अलार्म! कसलाई मद्दत चाहियो, हेर्न थिच्नुहोस्।</string>
   <string name="alarm_acknowledged">कसैले तपाईंको अलार्म पुष्टि गर्नुभयो</string>
+  <string name="alarm_recipient_unreachable">तपाईंको अलार्म सबैकहाँ नपुग्न सक्छ</string>
   <string name="update_ready">Driftpost को नयाँ संस्करण तयार छ</string>
 </resources>

@@ -101,5 +101,6 @@
   <string name="alarms_channel">Alarms</string>
   <string name="alarm_received">Alarm! Tap to see who needs help.</string>
   <string name="alarm_acknowledged">Someone has acknowledged your alarm</string>
+  <string name="alarm_recipient_unreachable">Your alarm may not reach everyone</string>
   <string name="update_ready">A new version of Driftpost is ready</string>
 </resources>

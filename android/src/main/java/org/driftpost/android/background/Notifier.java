@@ -29,6 +29,7 @@ public final class Notifier implements Runnable {
   static final int ALARM_ID = 4;
   static final int ACKNOWLEDGED_ID = 5;
   static final int UPDATE_ID = 6;
+  static final int UNREACHABLE_ID = 7;
 
   private static final String SERVICE_CHANNEL = "service";
   private static final String MESSAGES_CHANNEL = "messages";
@@ -44,6 +45,7 @@ public final class Notifier implements Runnable {
 
   // These are used only on the controller's thread.
   private int lastUnreadCount;
+  private boolean hadUnreachableRecipient;
   private List<String> openAlarmIds = List.of();
   private Map<String, Integer> acknowledgedCountsById = Map.of();
 
@@ -134,6 +136,8 @@ public final class Notifier implements Runnable {
     }
     JsonNode alarms = Json.getMapper().readTree(response.body());
     updateOpenAlarms(alarms.path("received").findValuesAsText("id"));
+    updateRecipientWarning(
+        alarms.path("recipients").findValuesAsText("reachable").contains("false"));
     Map<String, Integer> countsById = new HashMap<>();
     for (JsonNode alarm : alarms.path("sent")) {
       String id = alarm.path("first_id").asText();
@@ -150,6 +154,21 @@ public final class Notifier implements Runnable {
     }
     acknowledgedCountsById = countsById;
     return true;
+  }
+
+  /** The owner may not open the chat before the emergency. */
+  private void updateRecipientWarning(boolean hasUnreachableRecipient) {
+    if (!hasUnreachableRecipient) {
+      notifications.cancel(UNREACHABLE_ID);
+    } else if (!hadUnreachableRecipient) {
+      notifications.notify(
+          UNREACHABLE_ID,
+          createBuilder(MESSAGES_CHANNEL)
+              .setContentTitle(getText(R.string.alarm_recipient_unreachable))
+              .setAutoCancel(true)
+              .build());
+    }
+    hadUnreachableRecipient = hasUnreachableRecipient;
   }
 
   private void updateOpenAlarms(List<String> ids) {

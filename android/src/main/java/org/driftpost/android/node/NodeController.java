@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.Backup;

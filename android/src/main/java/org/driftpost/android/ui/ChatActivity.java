@@ -1,10 +1,10 @@
 package org.driftpost.android.ui;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import android.content.Intent;
 import android.os.Bundle;
 import android.view.ViewGroup;
 import android.widget.ProgressBar;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

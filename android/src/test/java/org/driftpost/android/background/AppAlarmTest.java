@@ -129,6 +129,36 @@ public class AppAlarmTest {
   }
 
   @Test
+  public void repeatedRequestStoresOneAlarm() {
+    phones.runFor(5);
+
+    alice.getPage().call("POST", "/app/alarm", "text", "help", "idempotency_key", "1");
+    alice.getPage().call("POST", "/app/alarm", "text", "help", "idempotency_key", "1");
+
+    assertThat(listAlarms(alice, "sent")).hasSize(1);
+  }
+
+  @Test
+  public void unreachableRecipientIsNotifiedUntilAnotherChoice() {
+    phones.runUntil(
+        "the channel", 600, () -> listAlarms(alice, "recipients").at("/0/reachable").asBoolean());
+    alice.awaitIdle();
+    assertThat(shadowOf(notifications).getNotification(Notifier.UNREACHABLE_ID)).isNull();
+
+    alice.getPage().call("DELETE", "/v1/contacts", "name", "Bob");
+    alice.awaitIdle();
+
+    assertThat(shadowOf(notifications).getNotification(Notifier.UNREACHABLE_ID)).isNotNull();
+    alice
+        .getApp()
+        .controller
+        .submit(node -> node.handleRequest("PUT", "/v1/alarms/recipients", "{\"names\":[]}"))
+        .join();
+    alice.awaitIdle();
+    assertThat(shadowOf(notifications).getNotification(Notifier.UNREACHABLE_ID)).isNull();
+  }
+
+  @Test
   public void alarmRingsThroughOtherMessagesWhileTheChatIsHidden() {
     bob.getApp().chatVisible = false;
     phones.runFor(5);

@@ -16,10 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A state that later facts or commands undo does not decide the fate of a team's message. */
 class TransientStateTest extends GroupFixture {
   private final TestEndpoint ben = addContact("ben");
-  private final TestEndpoint cai = addContact("cai");
 
   @BeforeEach
   void createTeam() {
+    addContact("cai");
     createGroup(false, "ben", "cai");
   }
 
