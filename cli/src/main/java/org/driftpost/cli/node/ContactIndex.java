@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Route;
 import org.jspecify.annotations.Nullable;
 
@@ -56,12 +57,38 @@ final class ContactIndex {
     return contactsByKey.get(ContactNames.getKey(name));
   }
 
+  /** Also finds a contact by a former name, as a send does. */
+  @Nullable JsonNode resolveName(String name) {
+    JsonNode contact = findContact(name);
+    return contact != null ? contact : requestContact("name", name);
+  }
+
+  /** Returns whether {@code contact} has the ID, or has been merged with the one that had it. */
+  boolean hasId(JsonNode contact, String contactId) {
+    JsonNode present =
+        contact.path("contact_id").asText().equals(contactId)
+            ? contact
+            : requestContact("contact_id", contactId);
+    return present != null && present.path("contact_id").equals(contact.path("contact_id"));
+  }
+
+  private @Nullable JsonNode requestContact(String parameter, String value) {
+    try {
+      return node.execute(Route.LIST_CONTACTS, createObject().put(parameter, value)).get(0);
+    } catch (ApiError | RefusedException e) {
+      if (!ApiError.convertException(e).getCode().equals("unknown_contact")) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
   /**
    * Returns false if {@code uri} may be the invitation of an earlier holder of {@code name}. The
    * node forgets an invitation of its own once it is used.
    */
   boolean isInvitationOf(String uri, String name) {
-    JsonNode contact = findContact(name);
+    JsonNode contact = resolveName(name);
     if (contact == null) {
       return true;
     }
@@ -84,7 +111,7 @@ final class ContactIndex {
   }
 
   String getContactId(String name) {
-    JsonNode contact = findContact(name);
+    JsonNode contact = resolveName(name);
     if (contact == null) {
       throw ContactNames.createUnknownRefusal(name);
     }

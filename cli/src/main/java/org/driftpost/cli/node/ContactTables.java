@@ -33,22 +33,22 @@ final class ContactTables {
 
   private ContactTables() {}
 
-  /** {@code location} is the row's file and line, and {@code uri} is empty if it has none. */
-  record Row(String location, String name, String uri, List<String> otherCells) {
-    /** Returns the ID of the contact that an export has created for this row, or null. */
-    @Nullable String findContactId() {
-      return otherCells.stream()
-          .filter(cell -> CONTACT_ID.matcher(cell).matches())
-          .reduce((earlier, later) -> later)
-          .map(cell -> cell.substring(ID_PREFIX.length()))
-          .orElse(null);
-    }
-
+  /**
+   * @param location the row's file and line
+   * @param uri empty if it has none
+   * @param contactId of the contact that an export has created for this row
+   */
+  record Row(
+      String location,
+      String name,
+      String uri,
+      @Nullable String contactId,
+      List<String> otherCells) {
     /** Adds the cell of the column {@link #ID_LABEL}. */
-    Row withInvitation(String contactName, String newUri, String contactId) {
+    Row withInvitation(String contactName, String newUri, String newId) {
       List<String> cells = new ArrayList<>(otherCells);
-      cells.add(ID_PREFIX + contactId);
-      return new Row(location, contactName, newUri, cells);
+      cells.add(ID_PREFIX + newId);
+      return new Row(location, contactName, newUri, newId, cells);
     }
   }
 
@@ -97,7 +97,13 @@ final class ContactTables {
               return;
             }
             List<String> cells = otherFields.keySet().stream().map(reader::getFieldText).toList();
-            rows.add(new Row(reader.getLocation(), name, reader.getText(1), cells));
+            rows.add(
+                new Row(
+                    reader.getLocation(),
+                    name,
+                    reader.getText(1),
+                    findContactId(reader, otherFields),
+                    cells));
             if (rows.size() > MAX_ROW_COUNT) {
               // This is no row's error, so it ends the reading.
               throw new RefusedException("the file exceeds " + MAX_ROW_COUNT + " rows");
@@ -120,5 +126,16 @@ final class ContactTables {
       throw table.createError("the name is empty");
     }
     return Normalizer.normalize(name, Normalizer.Form.NFC);
+  }
+
+  /** An export of an export has the column twice, and another system's has other values. */
+  private static @Nullable String findContactId(TableReader reader, Map<Integer, String> labels) {
+    return labels.entrySet().stream()
+        .filter(field -> field.getValue().replaceAll("\\P{Alpha}", "_").equalsIgnoreCase(ID_LABEL))
+        .map(field -> reader.getFieldText(field.getKey()))
+        .filter(cell -> CONTACT_ID.matcher(cell).matches())
+        .reduce((earlier, later) -> later)
+        .map(cell -> cell.substring(ID_PREFIX.length()))
+        .orElse(null);
   }
 }

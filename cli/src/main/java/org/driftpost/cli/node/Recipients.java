@@ -46,10 +46,10 @@ final class Recipients {
   }
 
   private static void checkRow(ContactTables.Row row, ContactIndex contacts, Set<String> keys) {
-    String contactId = row.findContactId();
+    String contactId = row.contactId();
     if (contactId != null) {
-      JsonNode contact = contacts.findContact(row.name());
-      if (contact != null && !contactId.equals(contact.path("contact_id").asText())) {
+      JsonNode contact = contacts.resolveName(row.name());
+      if (contact != null && !contacts.hasId(contact, contactId)) {
         throw new MalformedDataException(
             "%s: '%s' is now another contact than the one that this row was exported for; delete the row, or give it that person's present name"
                 .formatted(row.location(), row.name()));

@@ -68,6 +68,26 @@ class RepeatedRowTest {
   }
 
   @Test
+  void rowsAndGroupsFollowAContactThatHasReconnectedUnderAnotherName() throws Exception {
+    TestNode node = TestNode.create(root, "a");
+    String firstExport = Files.readString(exportRows(node, "Ram,Ford"));
+    node.run("contact", "rename", "Ram", "Ram Thapa");
+    TestNode gurung = TestNode.create(root, "Ram");
+    gurung.establishWith(node);
+    Path secondExport = exportRows(node, "Ram Gurung,Ridge");
+    gurung.run("invite", "accept", "a", Files.readString(secondExport));
+    gurung.meetUntil(node, () -> node.getContactField("Ram", "state").isEmpty());
+    Path thapa = Files.writeString(root.resolve("thapa.csv"), firstExport);
+
+    node.checkFailure(1, "'Ram' is now another contact", "send", "--to-file=" + thapa, "x");
+    node.run("send", "--to-file=" + secondExport, "for Gurung");
+    node.run("group", "create", "Team", "Ram");
+
+    assertThat(node.listField("to", "outbox")).containsExactly("Ram Gurung");
+    assertThat(node.listField("name", "group", "members", "Team")).contains("Ram Gurung");
+  }
+
+  @Test
   void rowOfRelease040DoesNotAddressTheSuccessorOfARemovedContact() throws Exception {
     TestNode node = TestNode.create(root, "a");
     String uri = node.listField("uri", "invite", "create", "Sita").get(0);

@@ -24,6 +24,12 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
     return describeInvitation(Parameters.findContactByName(messenger, name), uri);
   }
 
+  List<Contact> listContacts() {
+    return parameters.has("name") || parameters.has("contact_id")
+        ? List.of(findContact())
+        : messenger.listContacts();
+  }
+
   JsonNode getInvitation() {
     Contact contact = findContact();
     String uri = messenger.findInvitation(contact.id());

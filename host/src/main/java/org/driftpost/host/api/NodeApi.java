@@ -83,7 +83,7 @@ public final class NodeApi {
     StaffHandlers staff = new StaffHandlers(messenger, parameters);
     return switch (route) {
       case GET_STATUS -> statusReport.createReport();
-      case LIST_CONTACTS -> toArray(messenger.listContacts(), JsonViews::toJson);
+      case LIST_CONTACTS -> toArray(contacts.listContacts(), JsonViews::toJson);
       case ACCEPT_INVITATION -> contacts.acceptInvitation();
       case REMOVE_CONTACT -> contacts.removeContact();
       case RENAME_CONTACT -> contacts.renameContact();

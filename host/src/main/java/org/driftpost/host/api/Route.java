@@ -14,7 +14,7 @@ public enum Route {
   START_SESSION(PAGE, "POST /v1/sessions", "nonce"),
   WATCH_EVENTS(PAGE, "GET /v1/events", ""),
   GET_STATUS(PAGE, "GET /v1/status", ""),
-  LIST_CONTACTS(PAGE, "GET /v1/contacts", ""),
+  LIST_CONTACTS(PAGE, "GET /v1/contacts", "name contact_id"),
   ACCEPT_INVITATION(PAGE, "POST /v1/contacts", "name uri"),
   REMOVE_CONTACT(
       PAGE, "DELETE /v1/contacts", "name contact_id remove_introduced delete_messages keep_name"),
