@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.Backup;
@@ -101,17 +100,7 @@ public final class NodeController {
   public CompletableFuture<?> restoreNode(Callable<InputStream> backupSource, String passphrase) {
     return execute(
         () -> {
-          Backup backup;
-          try {
-            backup = readBackup(backupSource, passphrase);
-          } catch (RefusedException e) {
-            // The page trims a new passphrase, but a backup of another origin may have the spaces.
-            if (passphrase.trim().equals(passphrase)) {
-              throw e;
-            }
-            backup = readBackup(backupSource, passphrase.trim());
-          }
-          PhoneNode.restore(directory, wrapper, clock, backup);
+          PhoneNode.restore(directory, wrapper, clock, readBackup(backupSource, passphrase));
           return openNode();
         });
   }
