@@ -89,8 +89,8 @@ public final class Daemon implements Closeable {
       directory.writeApiAddress(server.getBaseUrl());
       resources.push(
           () -> {
-            // After a wipe there is no file to clear.
-            if (directory.readApiAddress() != null) {
+            // After a wipe or a rename, any file there is another node's.
+            if (host.getStore().isAtItsPath() && directory.readApiAddress() != null) {
               directory.writeApiAddress("");
             }
           });

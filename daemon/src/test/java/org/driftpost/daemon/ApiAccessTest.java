@@ -83,6 +83,18 @@ class ApiAccessTest {
   }
 
   @Test
+  void keyThatNoCommandTakesIsRefused() throws Exception {
+    String token = phone.directory().loadApiToken();
+    for (int length : new int[] {15, 4097}) {
+      byte[] key = new byte[length];
+      key[0] = (byte) 0xff;
+      String request = Json.createObject().put("forgotten", true).put("new_key", key).toString();
+
+      assertThat(send(Route.CHANGE_PASSPHRASE, token, request).statusCode()).isEqualTo(400);
+    }
+  }
+
+  @Test
   void portAndKeySurviveARestartButTheSessionTokenDoesNot() throws Exception {
     int port = getPort();
     String oldToken = startSession();

@@ -1,5 +1,6 @@
 package org.driftpost.android.node;
 
+import org.driftpost.host.storage.StoreSnapshot;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -117,8 +118,10 @@ public final class PhoneNode implements Closeable {
   }
 
   public void writeBackup(OutputStream output, String passphrase) throws IOException {
-    new Backup(loop.call(() -> Backup.createArchive(storedNode.getStore())))
-        .write(output, PassphraseCipher.encodePassphrase(passphrase));
+    try (StoreSnapshot snapshot = loop.call(() -> storedNode.getStore().openSnapshot())) {
+      snapshot.checkIntact();
+      Backup.write(output, PassphraseCipher.encodePassphrase(passphrase), snapshot::writeArchive);
+    }
   }
 
   @Override

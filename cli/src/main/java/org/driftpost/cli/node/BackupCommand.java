@@ -6,8 +6,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.driftpost.cli.CommandSupport;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.Backup;
 import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.OperatorState;
@@ -30,8 +31,31 @@ public final class BackupCommand extends CommandSupport {
       @Parameters(paramLabel = "FILE", description = "The new backup file.") Path file)
       throws IOException {
     byte[] secret = node.options.loadSecret(true);
-    new Backup(node.execute(Route.EXPORT_BACKUP).binaryValue()).writeFile(file, secret);
+    try {
+      Backup.writeFile(file, secret, node.getClient()::writeArchive);
+    } catch (StorageException failure) {
+      salvageBackup(node, file, secret, failure);
+    }
     node.printFields(createObject().put("file", file.toString()), "Wrote %s.", "file");
+  }
+
+  /**
+   * A store with many read errors does not open, since they may pass. In memory it does, so this
+   * saves what can be read. The command still fails, so that no script replaces a whole backup.
+   */
+  private static void salvageBackup(
+      NodeSession node, Path file, byte[] secret, StorageException failure) throws IOException {
+    node.releaseNode();
+    Path partialFile = file.resolveSibling(file.getFileName() + ".salvaged");
+    try (NodeClient client =
+        new NodeClient(node.getClient().getDirectory().toReadOnly(), node.options)) {
+      Backup.writeFile(partialFile, secret, client::writeArchive);
+    } catch (IOException | StorageException e) {
+      failure.addSuppressed(e);
+      throw failure;
+    }
+    throw new StorageException(
+        failure.getMessage() + "; what could be read is in the backup " + partialFile, failure);
   }
 
   @Command(
@@ -62,12 +86,15 @@ public final class BackupCommand extends CommandSupport {
     Backup backup = Backup.readFile(file, options);
     byte[] secret = encrypt || backup.isFromEncryptedStore() ? options.getSecret() : null;
     if (passphraseFile != null || keyFile != null) {
-      secret = SecretOptions.createFromFiles(passphraseFile, keyFile).getSecret();
+      secret = SecretOptions.createFromFiles(passphraseFile, keyFile).loadSecret(true);
     }
     if (secret != null) {
       checkOperatorSecret(options.getPath(), secret);
     }
-    HostedNode.restore(options.getPath(), secret, backup);
+    if (HostedNode.restore(options.getPath(), secret, backup) > 0) {
+      printDiagnostic(
+          "warning: The store was damaged when this backup was made, and may lack some records.");
+    }
     printLine("Restored the node in " + options.getPath() + ". " + RESTORE_ADVICE);
   }
 

@@ -29,6 +29,9 @@ import picocli.CommandLine.Parameters;
 public final class MailboxCommands {
   private static final int RECEIVE_BATCH_SIZE = 500;
 
+  /** Without a daemon, a listing opens the node again for each such fraction of the heap. */
+  private static final int LISTING_HEAP_DIVISOR = 16;
+
   private MailboxCommands() {}
 
   @Command(
@@ -253,9 +256,15 @@ public final class MailboxCommands {
       List<String> lines = new ArrayList<>(csv ? List.of(InboxTable.formatHeader()) : List.of());
       do {
         // A reader of the output may block for any time, and must not keep the node locked.
+        long characterCount = 0;
         do {
+          int firstIndex = lines.size();
           listing.readPage().forEach(message -> addLines(message, lines));
-        } while (getClient().isLocal() && listing.hasNextPage());
+          characterCount +=
+              lines.subList(firstIndex, lines.size()).stream().mapToInt(String::length).sum();
+        } while (getClient().isLocal()
+            && listing.hasNextPage()
+            && characterCount < Runtime.getRuntime().maxMemory() / LISTING_HEAP_DIVISOR);
         getClient().releaseNode();
         lines.forEach(csv ? getCommandLine().getOut()::print : this::printLine);
         lines.clear();

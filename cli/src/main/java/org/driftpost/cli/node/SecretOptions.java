@@ -1,6 +1,8 @@
 package org.driftpost.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.driftpost.host.storage.PassphraseCipher.MAX_SECRET_BYTES;
+import static org.driftpost.host.storage.PassphraseCipher.MIN_KEY_BYTES;
 
 import java.io.Console;
 import java.io.IOException;
@@ -19,8 +21,6 @@ import picocli.CommandLine.Option;
 public class SecretOptions implements SecretSource {
   private static final String PASSPHRASE_VARIABLE = "DRIFTPOST_PASSPHRASE";
   private static final String NEW_PASSPHRASE_VARIABLE = "DRIFTPOST_NEW_PASSPHRASE";
-  private static final int MIN_KEY_BYTES = 16;
-  private static final int MAX_SECRET_BYTES = 4096;
 
   @Option(
       names = "--passphrase-file",
@@ -68,17 +68,21 @@ public class SecretOptions implements SecretSource {
   /** Returns the passphrase or key. A prompt for a {@code newSecret} asks twice. */
   public byte[] loadSecret(boolean newSecret) throws IOException {
     if (secret == null) {
-      secret = keyFile == null ? encodePassphrase(readPassphrase(newSecret)) : readKey(keyFile);
+      secret =
+          keyFile == null
+              ? encodePassphrase(readPassphrase(newSecret))
+              : readKey(keyFile, newSecret);
     }
     return secret;
   }
 
-  private byte[] readKey(Path file) throws IOException {
+  private byte[] readKey(Path file, boolean newSecret) throws IOException {
     if (passphraseFile != null) {
       throw new RefusedException("give --key-file or --passphrase-file, not both");
     }
     byte[] key = readSecretFile(file);
-    if (key.length < MIN_KEY_BYTES) {
+    // The API of release 0.5.0 has set shorter keys.
+    if (key.length < MIN_KEY_BYTES && (newSecret || key.length == 0)) {
       throw new RefusedException(
           file + " has " + key.length + " bytes; a key needs at least " + MIN_KEY_BYTES);
     }
@@ -92,8 +96,7 @@ public class SecretOptions implements SecretSource {
       if (!Arrays.equals(bytes, text.getBytes(UTF_8))) {
         throw new RefusedException(passphraseFile + " is not UTF-8; use --key-file for a key");
       }
-      // An editor may add a byte order mark and a line ending.
-      return text.replaceAll("\\A\uFEFF|[\r\n]+\\z", "");
+      return PassphraseCipher.trimPassphraseFile(text);
     }
     String variable = System.getenv(isReplacement ? NEW_PASSPHRASE_VARIABLE : PASSPHRASE_VARIABLE);
     if (isReplacement && variable == null && !CommandSupport.isInteractive()) {

@@ -3,11 +3,16 @@ package org.driftpost.cli.node;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.driftpost.daemon.Daemon;
+import org.driftpost.host.storage.Backup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,6 +87,31 @@ class BackupTest {
 
     new ProcessBuilder("cp", "-a", "a", "copy").directory(root.toFile()).start().waitFor();
     assertThat(new TestNode(root.resolve("copy")).run("status")).contains("is a copy");
+  }
+
+  @Test
+  void restoreReportsDamageInTheBackup() throws IOException {
+    TestNode node = TestNode.create(root, "a");
+    node.run("invite", "create", "ben");
+    Path segment;
+    try (Stream<Path> paths = Files.list(node.directory().resolve("store"))) {
+      segment =
+          paths.filter(path -> path.getFileName().toString().startsWith("v1-")).findAny().get();
+    }
+    byte[] content = Files.readAllBytes(segment);
+    Arrays.fill(content, 100, 200, (byte) 1);
+    ByteArrayOutputStream archive = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(archive)) {
+      zip.putNextEntry(new ZipEntry(segment.getFileName().toString()));
+      zip.write(content);
+    }
+    String passphrase = writePassphrase("passphrase");
+    Path file = root.resolve("backup");
+    new Backup(archive.toByteArray()).writeFile(file, "passphrase".getBytes(ISO_8859_1));
+    String backup = file.toString();
+    TestNode restored = new TestNode(root.resolve("restored"));
+
+    assertThat(restored.tryRun("backup", "restore", backup, passphrase).err()).contains("damaged");
   }
 
   @Test

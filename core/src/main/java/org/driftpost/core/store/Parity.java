@@ -147,11 +147,11 @@ final class Parity {
     replaceCheckpoint(NONE);
   }
 
-  /** Notes a write for the journals. Once they have a segment's size, a checkpoint is due. */
+  /** Notes a write for the journals. At their limit, a checkpoint is due instead. */
   void addToJournal(long position, byte[] bytes) {
     journalBytes += bytes.length + ParityFile.COPY_OVERHEAD_BYTES;
     int segmentBytes = segments.budget.getSegmentBytes(segments.index.getChargedBytes());
-    if (journalBytes > segmentBytes) {
+    if (journalBytes > Math.min(segmentBytes, segments.budget.maxJournalBytes)) {
       checkpointEnd = NONE;
     }
     if (checkpointEnd != NONE) {

@@ -15,8 +15,11 @@ final class SpaceBudget {
   private static final int PREFERRED_SEGMENT_BYTES = 64 * 1024;
   private static final int MAX_SEGMENT_BYTES = 4 << 20;
 
-  /** A full store keeps this fraction for each journal; otherwise they use free space too. */
+  /** A full store keeps this fraction for each journal. */
   private static final int JOURNAL_DIVISOR = 512;
+
+  /** Enough for a batch of short messages, unless the store is a small one. */
+  private static final int MIN_JOURNAL_BYTES = 4 * BLOCK_BYTES;
 
   private static final int MAX_JOURNAL_BYTES = 1 << 20;
 
@@ -40,6 +43,9 @@ final class SpaceBudget {
 
   /** One sector more than the longest run of bad bytes that the {@link Parity} restores. */
   final int parityWidthBytes;
+
+  /** The most that one journal of the parity takes from the space for carried copies. */
+  final long maxJournalBytes;
 
   /** The part of the capacity for the parity's two present files, their journals included. */
   final long currentParityBytes;
@@ -70,8 +76,10 @@ final class SpaceBudget {
     for (ParityColumns.Layout layout : ParityColumns.Layout.values()) {
       checkpointBytes += layout.getWidth(parityWidthBytes) + ParityFile.CHECKPOINT_OVERHEAD_BYTES;
     }
-    currentParityBytes =
-        checkpointBytes + 2 * Math.min(capacityBytes / JOURNAL_DIVISOR, MAX_JOURNAL_BYTES);
+    long keptJournalBytes = Math.min(capacityBytes / JOURNAL_DIVISOR, MAX_JOURNAL_BYTES);
+    maxJournalBytes =
+        Math.max(keptJournalBytes, mirrorGapBytes == BLOCK_BYTES ? MIN_JOURNAL_BYTES : 0);
+    currentParityBytes = checkpointBytes + 2 * keptJournalBytes;
     overheadReserveBytes = markerBytes + currentParityBytes + checkpointBytes;
     commitReserveBytes = Math.max(Math.max(maxSegmentBytes, capacityBytes / 64), MIN_COMMIT_BYTES);
     liveLimitBytes =

@@ -28,10 +28,16 @@ final class HttpApiClient {
 
   /**
    * Returns null if nothing listens at {@code baseUrl}, so that nothing was sent. An error that the
-   * daemon reports is an {@link ApiError}.
+   * daemon reports is an {@link ApiError}. A {@code bodyOutput} gets a successful response's body,
+   * and the result is then empty.
    */
   static @Nullable JsonNode tryExecute(
-      String baseUrl, String token, Route route, ObjectNode parameters) throws IOException {
+      String baseUrl,
+      String token,
+      Route route,
+      ObjectNode parameters,
+      @Nullable OutputStream bodyOutput)
+      throws IOException {
     String target = baseUrl + route.getPath() + (route.hasBody() ? "" : formatQuery(parameters));
     HttpURLConnection connection =
         (HttpURLConnection) URI.create(target).toURL().openConnection(Proxy.NO_PROXY);
@@ -59,6 +65,13 @@ final class HttpApiClient {
       try (OutputStream output = connection.getOutputStream()) {
         output.write(request);
       }
+    }
+    if (bodyOutput != null && connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
+      // It is chunked, so reading fails if it is cut off.
+      try (InputStream input = connection.getInputStream()) {
+        input.transferTo(bodyOutput);
+      }
+      return Json.createObject();
     }
     return readResponse(connection, route);
   }

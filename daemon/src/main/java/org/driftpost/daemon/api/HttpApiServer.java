@@ -275,7 +275,7 @@ public final class HttpApiServer implements Closeable {
   private void sendBackup(ApiExchange exchange) throws IOException {
     try (StoreSnapshot snapshot = callNode(() -> host.getStore().openSnapshot())) {
       try {
-        snapshot.checkReadable();
+        snapshot.checkIntact();
       } catch (IOException e) {
         throw ApiError.convertException(e);
       }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.SocketTimeoutException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.NodeListener;
@@ -17,6 +18,7 @@ import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.SecretSource;
+import org.driftpost.host.storage.StoreSnapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,19 @@ public final class NodeClient implements Closeable {
 
   /** A failure is an {@link ApiError}, or the exception of the node itself. */
   public JsonNode execute(Route route, ObjectNode parameters) throws IOException {
+    return execute(route, parameters, null);
+  }
+
+  /** Writes the store's archive without holding it in memory, and then closes {@code output}. */
+  public void writeArchive(OutputStream output) throws IOException {
+    execute(Route.EXPORT_BACKUP, Json.createObject(), output);
+    if (!isLocal()) {
+      output.close();
+    }
+  }
+
+  private JsonNode execute(Route route, ObjectNode parameters, @Nullable OutputStream archiveOutput)
+      throws IOException {
     boolean onlyReads = route.getMethod().equals("GET");
     if (!onlyReads) {
       openedDirectory.checkWritable();
@@ -64,9 +79,15 @@ public final class NodeClient implements Closeable {
       if (localNode != null) {
         restored |=
             localNode.wasRestored() || localNode.getNode().getStatus().damagedRegionCount() > 0;
-        return new NodeApi(localNode).execute(route, parameters);
+        if (archiveOutput == null) {
+          return new NodeApi(localNode).execute(route, parameters);
+        }
+        try (StoreSnapshot snapshot = localNode.getStore().openSnapshot()) {
+          snapshot.writeArchive(archiveOutput);
+        }
+        return Json.createObject();
       }
-      JsonNode result = tryExecuteRemotely(route, parameters);
+      JsonNode result = tryExecuteRemotely(route, parameters, archiveOutput);
       if (result != null) {
         return result;
       }
@@ -100,6 +121,11 @@ public final class NodeClient implements Closeable {
   /** Returns null if there is no daemon to answer, and trying again is safe. */
   public @Nullable JsonNode tryExecuteRemotely(Route route, ObjectNode parameters)
       throws IOException {
+    return tryExecuteRemotely(route, parameters, null);
+  }
+
+  private @Nullable JsonNode tryExecuteRemotely(
+      Route route, ObjectNode parameters, @Nullable OutputStream bodyOutput) throws IOException {
     String address = directory.readApiAddress();
     if (address == null) {
       return null;
@@ -112,11 +138,11 @@ public final class NodeClient implements Closeable {
     }
     String token = directory.loadApiToken();
     try {
-      return HttpApiClient.tryExecute(address, token, route, parameters);
+      return HttpApiClient.tryExecute(address, token, route, parameters, bodyOutput);
     } catch (IOException e) {
       boolean repeatable =
           route.getMethod().equals("GET") || RequestBatch.hasIdempotencyKeys(parameters);
-      if (repeatable && !(e instanceof SocketTimeoutException)) {
+      if (repeatable && bodyOutput == null && !(e instanceof SocketTimeoutException)) {
         return null;
       }
       throw new IOException(

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
@@ -67,11 +68,10 @@ public final class HostedNode implements ApiHost, Closeable {
         path, createKeyWrapper(secret), new HostClock(path), role, storageBytes, network, setUp);
   }
 
-  /** Creates a data directory from a backup, and tells the node that its state is old. */
-  public static void restore(Path path, byte @Nullable [] secret, Backup backup)
-      throws IOException {
+  /** As {@link StoredNode#restore}. */
+  public static int restore(Path path, byte @Nullable [] secret, Backup backup) throws IOException {
     FileSystemCheck.checkDirectory(path);
-    StoredNode.restore(path, createKeyWrapper(secret), new HostClock(path), backup);
+    return StoredNode.restore(path, createKeyWrapper(secret), new HostClock(path), backup);
   }
 
   /**
@@ -200,8 +200,8 @@ public final class HostedNode implements ApiHost, Closeable {
   }
 
   /**
-   * Saves the file beside the data directory, where a wipe or a lost store leaves it. Any thread
-   * may call this.
+   * Saves the file beside the data directory, so that it outlasts that, or inside it if the node
+   * may write nowhere else, as a service. Any thread may call this.
    */
   public JsonNode saveBackup(StoreSnapshot snapshot, long wallMillis, String passphrase)
       throws IOException {
@@ -210,13 +210,23 @@ public final class HostedNode implements ApiHost, Closeable {
     }
     String time = Instant.ofEpochSecond(wallMillis / 1000).toString().replace(":", "");
     Path file = Path.of(directory + "-" + time + ".backup");
-    Backup.writeFile(file, PassphraseCipher.encodePassphrase(passphrase), snapshot);
+    if (!Files.isWritable(file.resolveSibling("."))) {
+      file = directory.resolve(String.valueOf(file.getFileName()));
+    }
+    snapshot.checkIntact();
+    Backup.writeFile(file, PassphraseCipher.encodePassphrase(passphrase), snapshot::writeArchive);
     return Json.createObject().put("file", file.toString());
   }
 
   /** The owner's token already gives all keys, so {@code forgotten} grants nothing new. */
   private JsonNode changePassphrase(Parameters parameters) throws IOException {
     byte[] newSecret = parameters.getSecret("new_passphrase", "new_key");
+    if (!PassphraseCipher.canBeInFile(newSecret)) {
+      throw new MalformedDataException(
+          String.format(
+              "the new secret has %s bytes; a key needs at least %s, and the limit is %s",
+              newSecret.length, PassphraseCipher.MIN_KEY_BYTES, PassphraseCipher.MAX_SECRET_BYTES));
+    }
     byte[] oldSecret =
         parameters.getFlag("forgotten") ? null : parameters.getSecret("passphrase", "key");
     boolean isReencrypted =

@@ -67,7 +67,7 @@ class HttpApiClientTest {
           .isThrownBy(
               () ->
                   HttpApiClient.tryExecute(
-                      server.getUrl(), "token", Route.RECEIVE_MESSAGES, Json.createObject()));
+                      server.getUrl(), "token", Route.RECEIVE_MESSAGES, Json.createObject(), null));
     }
     assertThat(requestCount).hasValue(1);
   }

@@ -1,18 +1,22 @@
 package org.driftpost.host.storage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.bouncycastle.crypto.io.InvalidCipherTextIOException;
 import org.bouncycastle.util.io.StreamOverflowException;
 import org.bouncycastle.util.io.Streams;
 import org.driftpost.core.Node;
@@ -21,12 +25,31 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Storage;
 
 /**
- * The archive of a {@link StoreSnapshot}, in memory. A backup file is a line that names the format,
- * then the archive sealed by {@link PassphraseCipher}.
+ * The archive of a {@link StoreSnapshot}, in memory or in its backup file. That file is a line that
+ * names the format, then the archive sealed by {@link PassphraseCipher}.
  */
-public record Backup(byte[] archive) {
+public final class Backup {
+  /** Writes an archive, and closes {@code output} only after success. */
+  public interface ArchiveWriter {
+    void writeArchive(OutputStream output) throws IOException;
+  }
+
+  private interface ArchiveSource {
+    InputStream openArchive() throws IOException;
+  }
+
   private static final byte[] FILE_HEADER = "driftpost backup 1\n".getBytes(US_ASCII);
   private static final int COPY_BYTES = 64 * 1024;
+
+  private final ArchiveSource source;
+
+  public Backup(byte[] archive) {
+    this(() -> new ByteArrayInputStream(archive));
+  }
+
+  private Backup(ArchiveSource source) {
+    this.source = source;
+  }
 
   /** Returns the archive of a store that no call is changing. */
   public static byte[] createArchive(StoreFiles store) throws IOException {
@@ -63,63 +86,99 @@ public record Backup(byte[] archive) {
     return (int) Math.min(Runtime.getRuntime().maxMemory() / 4, Integer.MAX_VALUE / 2);
   }
 
+  /** Verifies a backup file. A regular one is read again when needed, so it can have any size. */
   public static Backup readFile(Path file, SecretSource secretSource) throws IOException {
+    String description = file.toString();
+    byte[] start = new byte[PassphraseCipher.HEADER_BYTES + PassphraseCipher.TAG_BYTES];
     try (InputStream input = Files.newInputStream(file)) {
-      return read(input, file.toString(), secretSource);
+      if (!Files.isRegularFile(file)) {
+        return read(input, description, secretSource);
+      }
+      skipFileHeader(input, description);
+      start = Arrays.copyOf(start, Streams.readFully(input, start));
     }
+    PassphraseCipher cipher =
+        PassphraseCipher.createForSealed(secretSource.getSecret(), start, description);
+    byte[] header = Arrays.copyOf(start, PassphraseCipher.HEADER_BYTES);
+    Backup backup = new Backup(() -> openPlaintext(file, cipher, header));
+    try (InputStream plaintext = backup.source.openArchive()) {
+      Streams.drain(plaintext);
+    } catch (InvalidCipherTextIOException e) {
+      throw PassphraseCipher.createRefusal(description);
+    }
+    return backup;
   }
 
-  /** Reads a backup file to its end; {@code description} names it in errors. */
-  public static Backup read(InputStream input, String description, SecretSource secretSource)
+  private static InputStream openPlaintext(Path file, PassphraseCipher cipher, byte[] header)
       throws IOException {
+    InputStream input =
+        Channels.newInputStream(
+            Files.newByteChannel(file).position(FILE_HEADER.length + header.length));
+    return new FilterInputStream(
+        cipher.startDecryption(header, new BufferedInputStream(input, COPY_BYTES))) {
+      @Override
+      public void close() throws IOException {
+        // Closing the cipher before its end would fail.
+        input.close();
+      }
+    };
+  }
+
+  private static void skipFileHeader(InputStream input, String description) throws IOException {
     byte[] header = new byte[FILE_HEADER.length];
     Streams.readFully(input, header);
     if (!Arrays.equals(header, FILE_HEADER)) {
       throw new MalformedDataException(description + " is not a Driftpost backup of version 1");
     }
-    byte[] secret = secretSource.getSecret();
-    byte[] sealed = readArchive(input);
-    try {
-      return new Backup(PassphraseCipher.open(secret, sealed, description));
-    } catch (RefusedException wrongSecret) {
-      // The page trims a new passphrase, but a backup of another origin may have the spaces.
-      String passphrase = new String(secret, UTF_8);
-      String trimmed = passphrase.replaceAll("^[\\s\\p{Z}]+|[\\s\\p{Z}]+$", "");
-      if (trimmed.equals(passphrase)) {
-        throw wrongSecret;
-      }
-      return new Backup(PassphraseCipher.open(trimmed.getBytes(UTF_8), sealed, description));
-    }
+  }
+
+  /** Reads a backup file into memory; {@code description} names it in errors. */
+  public static Backup read(InputStream input, String description, SecretSource secretSource)
+      throws IOException {
+    skipFileHeader(input, description);
+    return new Backup(
+        PassphraseCipher.open(secretSource.getSecret(), readArchive(input), description));
   }
 
   /** Writes a new file; an existing one is an error. */
   public void writeFile(Path file, byte[] secret) throws IOException {
-    PrivateFiles.createFile(file, output -> write(output, secret));
-  }
-
-  /**
-   * Writes a new file without holding the archive in memory. One call runs at a time, because the
-   * key's derivation takes half of the smallest heap.
-   */
-  public static synchronized void writeFile(Path file, byte[] secret, StoreSnapshot snapshot)
-      throws IOException {
-    PassphraseCipher cipher = PassphraseCipher.create(secret);
-    PrivateFiles.createFile(
+    writeFile(
         file,
+        secret,
         output -> {
-          output.write(FILE_HEADER);
-          snapshot.writeArchive(cipher.startEncryption(output));
+          try (InputStream input = source.openArchive()) {
+            Streams.pipeAll(input, output);
+          }
+          output.close();
         });
   }
 
-  /** Writes the content of a backup file, and leaves {@code output} open. */
-  public void write(OutputStream output, byte[] secret) throws IOException {
+  /** Writes a new file, which appears only once it is whole. */
+  public static void writeFile(Path file, byte[] secret, ArchiveWriter writer) throws IOException {
+    PrivateFiles.createWholeFile(file, output -> write(output, secret, writer));
+  }
+
+  /**
+   * Writes the content of a backup file without holding the archive in memory, and leaves {@code
+   * output} open. The key's derivation takes half of the smallest heap, so it precedes {@code
+   * writer}, and one call runs at a time.
+   */
+  public static synchronized void write(OutputStream output, byte[] secret, ArchiveWriter writer)
+      throws IOException {
+    PassphraseCipher cipher = PassphraseCipher.create(secret);
     output.write(FILE_HEADER);
-    output.write(PassphraseCipher.seal(secret, archive));
+    OutputStream unclosed =
+        new BufferedOutputStream(output, COPY_BYTES) {
+          @Override
+          public void close() throws IOException {
+            flush();
+          }
+        };
+    writer.writeArchive(cipher.startEncryption(unclosed));
   }
 
   public boolean isFromEncryptedStore() throws IOException {
-    try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(archive))) {
+    try (ZipInputStream zip = new ZipInputStream(source.openArchive())) {
       ZipEntry first = zip.getNextEntry();
       return first != null && first.getName().equals(StoreSnapshot.ENCRYPTED_ENTRY);
     }
@@ -133,7 +192,8 @@ public record Backup(byte[] archive) {
   /** Also raises the store's capacity to {@code minStorageBytes}. */
   void extractFiles(Storage storage, long minStorageBytes) throws IOException {
     byte[] buffer = new byte[COPY_BYTES];
-    try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(archive))) {
+    try (InputStream input = source.openArchive();
+        ZipInputStream zip = new ZipInputStream(input)) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         String name = Node.getResizedFileName(entry.getName(), minStorageBytes);
         if (name.equals(StoreSnapshot.ENCRYPTED_ENTRY)) {
@@ -149,6 +209,8 @@ public record Backup(byte[] archive) {
         } while (length == buffer.length);
         storage.sync(name);
       }
+      // The end verifies that the file is still the same.
+      Streams.drain(input);
     }
     storage.syncDirectory();
   }

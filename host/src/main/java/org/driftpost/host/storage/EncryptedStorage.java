@@ -142,6 +142,8 @@ final class EncryptedStorage extends ForwardingStorage {
 
   /** Re-encrypts the files that still use the previous key, and then discards it. */
   void finishRotation() throws IOException {
+    // Each change of the key file starts here.
+    files.checkAtItsPath();
     if (previousLogCipher == null) {
       return;
     }

@@ -57,6 +57,9 @@ public class FileStorage implements Storage, Closeable {
 
   private final Preallocations preallocations;
 
+  /** Null unless {@link #pinDirectory} was called. */
+  private @Nullable Object directoryKey;
+
   /** While set, every append fails. */
   boolean readOnly;
 
@@ -88,6 +91,21 @@ public class FileStorage implements Storage, Closeable {
     preallocations = source.preallocations.copyFor(this);
   }
 
+  /** From now on, refuses to use another directory at the same path, as after a rename. */
+  void pinDirectory() {
+    directoryKey = PrivateFiles.findFileKey(directory);
+  }
+
+  boolean isAtItsPath() {
+    return directoryKey == null || directoryKey.equals(PrivateFiles.findFileKey(directory));
+  }
+
+  void checkAtItsPath() throws IOException {
+    if (!isAtItsPath()) {
+      throw new IOException(directory + " was moved or deleted while the node was open");
+    }
+  }
+
   /** Returns whether the file holds only disposable cache copies. */
   static boolean isCacheFile(String name) {
     return name.startsWith(CACHE_PREFIX);
@@ -100,6 +118,7 @@ public class FileStorage implements Storage, Closeable {
 
   @Override
   public List<String> listFiles() throws IOException {
+    checkAtItsPath();
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .map(file -> String.valueOf(file.getFileName()))
@@ -193,6 +212,7 @@ public class FileStorage implements Storage, Closeable {
 
   @Override
   public void delete(String name) throws IOException {
+    checkAtItsPath();
     Path file = directory.resolve(name);
     boolean existed = Files.deleteIfExists(file);
     // Not earlier: if the disk has become read-only, the channel cannot be opened again.
@@ -241,6 +261,7 @@ public class FileStorage implements Storage, Closeable {
 
   /** Replaces a file's content: atomically and durably, unless it is a cache file. */
   void replaceFile(String name, byte[] content) throws IOException {
+    checkAtItsPath();
     Path file = directory.resolve(name);
     if (isCacheFile(name)) {
       closeChannel(name);
@@ -275,6 +296,7 @@ public class FileStorage implements Storage, Closeable {
     if (unsharedNames.contains(name)) {
       return;
     }
+    checkAtItsPath();
     if (badSectors.hasFile(name) || PrivateFiles.hasOtherLink(directory.resolve(name))) {
       byte[] content = new byte[Math.toIntExact(getSize(name))];
       read(name, 0, content, 0, content.length);
@@ -289,6 +311,7 @@ public class FileStorage implements Storage, Closeable {
     Map<String, FileChannel> channels = getChannels(name);
     FileChannel channel = channels.get(name);
     if (channel == null) {
+      checkAtItsPath();
       Path file = directory.resolve(name);
       channel =
           create

@@ -1,6 +1,7 @@
 package org.driftpost.host.storage;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -8,11 +9,18 @@ import java.text.Normalizer;
 import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
-import javax.crypto.CipherOutputStream;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.crypto.engines.AESEngine;
 import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
+import org.bouncycastle.crypto.io.CipherInputStream;
+import org.bouncycastle.crypto.io.CipherOutputStream;
+import org.bouncycastle.crypto.io.InvalidCipherTextIOException;
+import org.bouncycastle.crypto.modes.AEADBlockCipher;
+import org.bouncycastle.crypto.modes.GCMBlockCipher;
+import org.bouncycastle.crypto.params.AEADParameters;
 import org.bouncycastle.crypto.params.Argon2Parameters;
+import org.bouncycastle.crypto.params.KeyParameter;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 
@@ -21,12 +29,17 @@ import org.driftpost.core.model.RefusedException;
  * those 29 bytes as associated data. Version 1 fixes the Argon2id parameters below.
  */
 public final class PassphraseCipher {
+  /** The limits of a key file. A passphrase may be shorter. */
+  public static final int MIN_KEY_BYTES = 16;
+
+  public static final int MAX_SECRET_BYTES = 4096;
+
   private static final int KEY_BYTES = 32;
   private static final int VERSION = 1;
   private static final int SALT_BYTES = 16;
   private static final int NONCE_BYTES = 12;
-  private static final int HEADER_BYTES = 1 + SALT_BYTES + NONCE_BYTES;
-  private static final int TAG_BYTES = 16;
+  static final int HEADER_BYTES = 1 + SALT_BYTES + NONCE_BYTES;
+  static final int TAG_BYTES = 16;
   // Half of the smallest supported heap, 64 MB.
   private static final int MEMORY_KIBIBYTES = 32 * 1024;
   private static final int ITERATION_COUNT = 3;
@@ -53,6 +66,20 @@ public final class PassphraseCipher {
   /** Keyboards differ in how they compose accented letters, so the result is in NFC. */
   public static byte[] encodePassphrase(String passphrase) {
     return Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Returns the passphrase in a file with {@code text}. An editor may add a mark and a line end.
+   */
+  public static String trimPassphraseFile(String text) {
+    return text.replaceAll("\\A\uFEFF|[\r\n]+\\z", "");
+  }
+
+  /** Returns whether a key file or a passphrase file can give {@code secret}. */
+  public static boolean canBeInFile(byte[] secret) {
+    String passphrase = trimPassphraseFile(new String(secret, StandardCharsets.UTF_8));
+    return secret.length <= MAX_SECRET_BYTES
+        && (secret.length >= MIN_KEY_BYTES || Arrays.equals(secret, encodePassphrase(passphrase)));
   }
 
   public static byte[] seal(byte[] secret, byte[] plaintext) {
@@ -99,11 +126,30 @@ public final class PassphraseCipher {
   OutputStream startEncryption(OutputStream output) throws IOException {
     byte[] header = createHeader();
     output.write(header);
-    try {
-      return new CipherOutputStream(output, createCipher(Cipher.ENCRYPT_MODE, header));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES/GCM failed", e);
-    }
+    return new CipherOutputStream(output, createStreamCipher(true, header));
+  }
+
+  /**
+   * Returns the plaintext of the sealed bytes that follow {@code header} in {@code input}. It is
+   * authentic only once its end has been read without an {@link InvalidCipherTextIOException}.
+   */
+  InputStream startDecryption(byte[] header, InputStream input) {
+    return new CipherInputStream(input, createStreamCipher(false, header));
+  }
+
+  /** The platforms' GCM holds all the data in memory until its end. */
+  private AEADBlockCipher createStreamCipher(boolean encrypts, byte[] header) {
+    AEADBlockCipher cipher = GCMBlockCipher.newInstance(AESEngine.newInstance());
+    byte[] nonce = Arrays.copyOfRange(header, 1 + SALT_BYTES, HEADER_BYTES);
+    cipher.init(
+        encrypts,
+        new AEADParameters(
+            new KeyParameter(key.getEncoded()), TAG_BYTES * Byte.SIZE, nonce, header));
+    return cipher;
+  }
+
+  static RefusedException createRefusal(String description) {
+    return new RefusedException("wrong passphrase or key, or " + description + " is damaged");
   }
 
   private byte[] createHeader() {
@@ -118,7 +164,7 @@ public final class PassphraseCipher {
       return createCipher(Cipher.DECRYPT_MODE, Arrays.copyOf(sealed, HEADER_BYTES))
           .doFinal(sealed, HEADER_BYTES, sealed.length - HEADER_BYTES);
     } catch (AEADBadTagException e) {
-      throw new RefusedException("wrong passphrase or key, or " + description + " is damaged");
+      throw createRefusal(description);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES/GCM failed", e);
     }

@@ -12,12 +12,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Durable operations on files that only their owner can read. */
 public final class PrivateFiles {
@@ -58,12 +62,33 @@ public final class PrivateFiles {
 
   /** Writes and syncs a new file. An existing file is an error, and stays unchanged. */
   public static void createFile(Path file, byte[] content) throws IOException {
-    createFile(file, output -> output.write(content));
+    writeNewFile(file, output -> output.write(content));
+    syncParent(file);
   }
 
-  static void createFile(Path file, ContentWriter writer) throws IOException {
-    writeNewFile(file, writer);
+  /** As {@link #createFile}, through a sibling, so that a kill leaves no part under that name. */
+  static void createWholeFile(Path file, ContentWriter writer) throws IOException {
+    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    Path temporary = file.resolveSibling(file.getFileName() + ".part");
+    Files.deleteIfExists(temporary);
+    try {
+      writeNewFile(temporary, writer);
+      Files.move(temporary, file);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
     syncParent(file);
+  }
+
+  /** Returns what identifies the file at {@code path} across renames, or null without one. */
+  public static @Nullable Object findFileKey(Path path) {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    } catch (IOException missing) {
+      return null;
+    }
   }
 
   private static void writeNewFile(Path file, ContentWriter writer) throws IOException {

@@ -27,6 +27,7 @@ public final class StoreFiles implements Closeable {
     this.inMemory = inMemory;
     watermarkFile = new WatermarkFile(directory, !inMemory);
     files = new FileStorage(directory, watermarkFile, !inMemory);
+    files.pinDirectory();
     encrypted = keyFile == null || keys == null ? null : new EncryptedStorage(files, keyFile, keys);
     if (encrypted != null && watermarkFile.hasCopiedMarker()) {
       // That copy's nonces have no check value, so the replaced files' would override them.
@@ -72,6 +73,7 @@ public final class StoreFiles implements Closeable {
 
   /** Captures the files. Call it between two calls on the node, and close the result. */
   public StoreSnapshot openSnapshot() throws IOException {
+    files.checkAtItsPath();
     FileStorage view = new FileStorage(files);
     if (inMemory) {
       // Recovery has changed the files only in memory.
@@ -97,6 +99,11 @@ public final class StoreFiles implements Closeable {
 
   public long getUsableDiskBytes() {
     return directory.toFile().getUsableSpace();
+  }
+
+  /** Returns false once the directory has been moved or wiped. Any thread may call this. */
+  public boolean isAtItsPath() {
+    return files.isAtItsPath();
   }
 
   public boolean isEncrypted() {

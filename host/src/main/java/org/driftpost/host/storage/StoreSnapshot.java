@@ -4,11 +4,16 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.ForwardingStorage;
+import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.store.RecordStore;
 
@@ -74,14 +79,45 @@ public final class StoreSnapshot implements Closeable {
     zip.close();
   }
 
-  /** Reads every file, so that an error can be reported before a transfer starts. */
-  public void checkReadable() throws IOException {
-    byte[] buffer = new byte[COPY_BYTES];
-    for (var file : sizesByName.entrySet()) {
-      for (long position = 0; position < file.getValue(); position += COPY_BYTES) {
-        readChunk(file.getKey(), position, buffer);
+  /**
+   * Fails if a restore would lose records, which a running node notices only when it reads them.
+   * Call it before a transfer starts.
+   */
+  public void checkIntact() throws IOException {
+    Storage captured =
+        new ForwardingStorage(storage) {
+          @Override
+          public List<String> listFiles() {
+            return new ArrayList<>(sizesByName.keySet());
+          }
+
+          @Override
+          public long getSize(String name) {
+            return sizesByName.getOrDefault(name, 0L);
+          }
+
+          @Override
+          public <T> T runRecovery(RecoveryTask<T> task) throws IOException {
+            // The archive can skip only the sectors that the node has declared lost.
+            return task.run(false);
+          }
+        };
+    try {
+      if (RecordStore.open(new MemoryCopy(captured), NodeListener.NONE).isRollbackPossible()) {
+        throw createFailure("the store", new IOException("part of it is damaged"));
       }
+    } catch (StorageException e) {
+      throw createFailure("the store", e);
     }
+  }
+
+  private static IOException createFailure(String description, Exception cause) {
+    return new IOException(
+        String.format(
+            "cannot read %s for the backup: %s; if that lasts, keep your earlier backups, stop the"
+                + " node, and run 'driftpost backup export', which saves what remains",
+            description, cause.getMessage()),
+        cause);
   }
 
   /** Fills {@code buffer}, or reads to the end of the file, and returns the length. */
@@ -92,12 +128,7 @@ public final class StoreSnapshot implements Closeable {
     } catch (EOFException truncated) {
       throw truncated;
     } catch (IOException e) {
-      throw new IOException(
-          String.format(
-              "cannot read %s for the backup: %s; if that lasts, restart the node, which discards"
-                  + " unreadable records",
-              name, e.getMessage()),
-          e);
+      throw createFailure(name, e);
     }
     return length;
   }

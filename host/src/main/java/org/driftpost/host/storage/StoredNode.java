@@ -85,10 +85,21 @@ public final class StoredNode implements Closeable {
         });
   }
 
-  /** Creates a data directory from a backup, and tells the node that its state is old. */
-  public static DataDirectory restore(
-      Path path, @Nullable KeyWrapper wrapper, Clock clock, Backup backup) throws IOException {
-    return restore(path, wrapper, clock, backup, 0, node -> {});
+  /**
+   * Creates a data directory from a backup, and tells the node that its state is old. Returns the
+   * number of damaged regions in the backup's log, of which the restored node keeps no trace.
+   */
+  public static int restore(Path path, @Nullable KeyWrapper wrapper, Clock clock, Backup backup)
+      throws IOException {
+    int[] regionCount = {0};
+    restore(
+        path,
+        wrapper,
+        clock,
+        backup,
+        0,
+        node -> regionCount[0] = node.getStatus().damagedRegionCount());
+    return regionCount[0];
   }
 
   /**
@@ -185,8 +196,7 @@ public final class StoredNode implements Closeable {
   }
 
   private void updateAlarmReserve() {
-    // A wiped directory is not writable.
-    if (store.isInMemory() || restorePending || !directory.isWritable()) {
+    if (store.isInMemory() || restorePending || !store.isAtItsPath() || !directory.isWritable()) {
       return;
     }
     try {
@@ -223,7 +233,7 @@ public final class StoredNode implements Closeable {
     try (lock;
         store;
         releases) {
-      if (!restorePending) {
+      if (!restorePending && store.isAtItsPath()) {
         updateAlarmReserve();
         tryCloseNode();
         tryRenewMarker();

@@ -15,7 +15,7 @@ class BackupHeapTest {
   private static final int LOG_BYTES = 40_000_000;
 
   @Test
-  void backupOfALargeLogIsStreamed(@TempDir Path root) throws Exception {
+  void backupAndRestoreOfALargeLogAreStreamed(@TempDir Path root) throws Exception {
     try (StoreFiles files = StoreFiles.create(root.resolve("store"), null)) {
       files.getStorage().append("segment", new byte[LOG_BYTES], 0, LOG_BYTES);
     }
@@ -33,17 +33,17 @@ class BackupHeapTest {
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
 
-    try (FileStorage restored = new FileStorage(Files.createDirectory(root.resolve("restored")))) {
-      Backup.readFile(root.resolve("backup"), () -> SECRET).extractFiles(restored);
-      assertThat(restored.getSize("segment")).isEqualTo(LOG_BYTES);
-    }
+    assertThat(root.resolve("restored/segment")).hasSize(LOG_BYTES);
   }
 
   public static void main(String[] arguments) throws IOException {
     Path root = Path.of(arguments[0]);
     try (StoreFiles files = StoreFiles.open(root.resolve("store"), new MockKeyWrapper(), false);
         StoreSnapshot snapshot = files.openSnapshot()) {
-      Backup.writeFile(root.resolve("backup"), SECRET, snapshot);
+      Backup.writeFile(root.resolve("backup"), SECRET, snapshot::writeArchive);
+    }
+    try (FileStorage restored = new FileStorage(Files.createDirectory(root.resolve("restored")))) {
+      Backup.readFile(root.resolve("backup"), () -> SECRET).extractFiles(restored);
     }
   }
 }

@@ -62,7 +62,8 @@ class ReadOnlyDiskTest {
 
     assertThat(describeFiles()).isEqualTo(expected);
     assertThatThrownBy(directory.toReadOnly()::checkWritable).hasMessageContaining("read-only");
-    try (StoredNode node = openNode(StoredNode.restore(root.resolve("new"), null, clock, backup))) {
+    StoredNode.restore(root.resolve("new"), null, clock, backup);
+    try (StoredNode node = openNode(DataDirectory.find(root.resolve("new")))) {
       assertThat(node.getNode().getMessenger().listContacts()).hasSize(1);
     }
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +38,52 @@ class StoreFilesTest {
       }
       files.renewMarker();
     }
+  }
+
+  @Test
+  void renamedStoreChangesNoFileOfItsSuccessor(@TempDir Path root) throws IOException {
+    Path path = root.resolve("store");
+    try (StoreFiles files = StoreFiles.create(path, wrapper)) {
+      RecordStore store = RecordStore.create(files.getStorage(), 32_000, 0, NodeListener.NONE);
+      store.commit();
+      Files.move(path, root.resolve("renamed"));
+      Files.createDirectory(path);
+
+      store.put(-1, RecordType.DRAFT, new byte[1]);
+      assertThatThrownBy(store::commit).hasMessageContaining("was moved");
+      assertThatThrownBy(files.getStorage()::rotateKey).hasMessageContaining("was moved");
+    }
+
+    assertThat(path).isEmptyDirectory();
+  }
+
+  @Test
+  void snapshotOfASilentlyDamagedLogFailsItsCheck() throws IOException {
+    try (StoreFiles files = StoreFiles.open(directory, wrapper, false);
+        StoreSnapshot snapshot = files.openSnapshot()) {
+      snapshot.checkIntact();
+
+      try (FileChannel channel = PrivateFiles.openOrCreate(listSegments().get(0))) {
+        PrivateFiles.writeFully(channel, ByteBuffer.allocate(100), 500);
+      }
+
+      assertThatThrownBy(snapshot::checkIntact).hasMessageContaining("damaged");
+    }
+  }
+
+  @Test
+  void backupFileAppearsOnlyOnceItIsWhole(@TempDir Path root) throws IOException {
+    Path file = root.resolve("backup");
+
+    Backup.writeFile(
+        file,
+        new byte[1],
+        output -> {
+          assertThat(file).doesNotExist();
+          output.close();
+        });
+
+    assertThat(PrivateFiles.listFiles(root, "*")).containsExactly(file);
   }
 
   @Test
