@@ -62,6 +62,9 @@ class RevocationConvergenceTest {
     String name;
     Predicate<NetworkFile> isAuthorizedIn;
 
+    /** Whether a file revokes this hub or office, and does not merely omit it. */
+    Predicate<NetworkFile> isBarredIn = file -> false;
+
     /** Null unless it is a village's or a courier's. */
     TestDevice phone;
 
@@ -90,7 +93,11 @@ class RevocationConvergenceTest {
   private int messageCount;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("seedCount", 20));
+    // The listed histories have equal serial numbers, keys or revoked numbers in both copies.
+    return LongStream.concat(
+            LongStream.range(0, Long.getLong("seedCount", 20)),
+            LongStream.of(40, 43, 106, 108, 122, 182, 220, 321, 324, 386))
+        .distinct();
   }
 
   @ParameterizedTest
@@ -230,6 +237,7 @@ class RevocationConvergenceTest {
       case HUB -> {
         publish("add " + name, update -> update.putHub(name, "hub.example", 1));
         int number = directory.getState().findHub(name).get().holderNumber();
+        holder.isBarredIn = file -> file.isRevoked(number);
         holder.isAuthorizedIn =
             file ->
                 file.getGatewayKeys().hubs().stream().anyMatch(hub -> hub.holderNumber() == number);
@@ -237,6 +245,8 @@ class RevocationConvergenceTest {
       case OFFICE -> {
         byte[] key = network.random.nextBytes(32);
         publish("add " + name, update -> update.putOffice(name, key));
+        holder.isBarredIn =
+            file -> file.getOfficeKeys().find(key) != null && !holder.isAuthorizedIn.test(file);
         holder.isAuthorizedIn =
             file -> {
               OfficeEntry office = file.getOfficeKeys().find(key);
@@ -345,19 +355,13 @@ class RevocationConvergenceTest {
     }
   }
 
-  /** A phone that has seen an office or a hub as authorized, and then as revoked, keeps to that. */
+  /** A phone that has had the revocation of an office or a hub never authorizes it again. */
   private void checkNothingRegained(TestDevice device) {
     NetworkFile file = device.node.getNetwork();
     Set<Holder> revoked = revocationsByPhone.computeIfAbsent(device, key -> new HashSet<>());
     if (phones.contains(device)) {
       assertThat(revoked).as("%s", history).noneMatch(holder -> holder.isAuthorizedIn.test(file));
-      if (directory.getState().hasNetwork(file)) {
-        holders.stream()
-            .filter(holder -> holder.kind == Kind.OFFICE || holder.kind == Kind.HUB)
-            .filter(holder -> holder.switchSeconds == 0 && !validHolders.contains(holder))
-            .filter(holder -> !holder.isAuthorizedIn.test(file) && !lostHolders.contains(holder))
-            .forEach(revoked::add);
-      }
+      holders.stream().filter(holder -> holder.isBarredIn.test(file)).forEach(revoked::add);
     }
   }
 

@@ -74,11 +74,16 @@ public final class NetworkTransfer implements Extension.Factory {
       return new FileOffer(record.getInt(), record.getInt(), record.getInt());
     }
 
-    static byte[] encode(NetworkFile file) {
+    static FileOffer describe(NetworkFile file) {
+      return new FileOffer(
+          file.getSerialNumber(), file.getKeySchedule().getNewestNumber(), file.getEncodedLength());
+    }
+
+    byte[] encode() {
       return ByteBuffer.allocate(OFFER_BYTES)
-          .putInt(file.getSerialNumber())
-          .putInt(file.getKeySchedule().getNewestNumber())
-          .putInt(file.getEncodedLength())
+          .putInt(serialNumber)
+          .putInt(newestGeneration)
+          .putInt(fileLength)
           .array();
     }
   }
@@ -96,6 +101,9 @@ public final class NetworkTransfer implements Extension.Factory {
 
   /** The revocation sums of the files that this node has, or has found to add nothing. */
   private final Set<Integer> knownRevocationSums = new HashSet<>();
+
+  /** The offers of those files. */
+  private final Set<FileOffer> knownOffers = new HashSet<>();
 
   /** A verified file that the store has refused. A peer offers it only once for each link. */
   private @Nullable NetworkFile deferredFile;
@@ -118,13 +126,14 @@ public final class NetworkTransfer implements Extension.Factory {
     this.currentPosition = currentPosition;
     this.random = random;
     this.installer = installer;
-    addKnownSums(network);
+    markKnown(network);
     if (keyring.getMissedNetwork() != null) {
-      addKnownSums(keyring.getMissedNetwork());
+      markKnown(keyring.getMissedNetwork());
     }
   }
 
-  private void addKnownSums(NetworkFile file) {
+  private void markKnown(NetworkFile file) {
+    knownOffers.add(FileOffer.describe(file));
     knownRevocationSums.add(sumNumbers(file.getRevokedNumbers()));
     knownRevocationSums.add(sumNumbers(file.collectRevocations()));
   }
@@ -204,7 +213,7 @@ public final class NetworkTransfer implements Extension.Factory {
       if (!Arrays.equals(update.getSignerKey(), network.getSignerKey())) {
         return false;
       }
-      addKnownSums(update);
+      markKnown(update);
       if (network.isSupersededBy(update)
           || isBetterMissedFile(update)
           || keyring.findLackingGeneration(update) != null) {
@@ -286,7 +295,7 @@ public final class NetworkTransfer implements Extension.Factory {
       NetworkFile file = selectPlainFile(peerRole);
       if (file != null && !file.equals(plainFile)) {
         plainFile = file;
-        controlRecords.add(prepend(FileOffer.encode(file), OFFER));
+        controlRecords.add(prepend(FileOffer.describe(file).encode(), OFFER));
       }
       switchSeconds = keyring.findSwitchSeconds(nowSeconds.getAsLong());
     }
@@ -300,7 +309,7 @@ public final class NetworkTransfer implements Extension.Factory {
       int sum =
           sumNumbers(kind == MISSED_OFFER ? file.collectRevocations() : file.getRevokedNumbers());
       ByteBuffer offer = ByteBuffer.allocate(SEALED_OFFER_BYTES);
-      offer.putInt(site.xMetres()).putInt(site.yMetres()).put(FileOffer.encode(file));
+      offer.putInt(site.xMetres()).putInt(site.yMetres()).put(FileOffer.describe(file).encode());
       controlRecords.add(sealRecord(workerKey, kind, offer.putInt(sum).array()));
     }
 
@@ -381,7 +390,7 @@ public final class NetworkTransfer implements Extension.Factory {
         // An earlier file's holder installs this one, and then offers what it lacks as missed.
         handleOffer(
             offer,
-            hasNewSum && (isMissed || hasSameSerial),
+            hasSameSerial ? hasNewSum || !knownOffers.contains(offer) : hasNewSum && isMissed,
             sealRecord(workerKey, isMissed ? MISSED_REQUEST : SEALED_REQUEST, new byte[0]));
       }
       if (isMissed || offerAnswered) {

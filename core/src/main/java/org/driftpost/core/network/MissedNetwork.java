@@ -9,9 +9,9 @@ import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file with revocations that the installed one lacks, because a restored copy of the operator's
- * directory has missed it. Phones keep it and pass it on, so that it returns to the operator. Each
- * record holds a one-byte index and the next part.
+ * A file with revocations that the installed one lacks, or with its serial number, because a
+ * restored copy of the operator's directory has missed it. Phones keep it and pass it on, so that
+ * it returns to the operator. Each record holds a one-byte index and the next part.
  */
 public final class MissedNetwork {
   private static final int PART_BYTES = 128 * 1024;
@@ -19,15 +19,22 @@ public final class MissedNetwork {
   private MissedNetwork() {}
 
   /**
-   * Returns the candidate with more revocations that {@code installed} lacks, or null if neither
-   * has one. {@code kept} wins a tie, so that two files never replace each other in turn.
+   * Returns the candidate that {@code installed} has missed more of, or null if it has missed
+   * neither. {@code kept} wins a tie, so that two files never replace each other in turn.
    */
   public static @Nullable NetworkFile selectFile(
       NetworkFile installed, @Nullable NetworkFile kept, NetworkFile offered) {
-    int keptCount = kept == null ? 0 : installed.countLackingRevocations(kept);
-    return installed.countLackingRevocations(offered) > keptCount
-        ? offered
-        : keptCount > 0 ? kept : null;
+    int keptRank = kept == null ? 0 : computeRank(installed, kept);
+    return computeRank(installed, offered) > keptRank ? offered : keptRank > 0 ? kept : null;
+  }
+
+  /** Neither of two files with one serial number replaces the other, so only a merge joins them. */
+  private static int computeRank(NetworkFile installed, NetworkFile other) {
+    boolean isConflict =
+        other.getSerialNumber() == installed.getSerialNumber()
+            && !other.isRelayEdition()
+            && !other.equals(installed.getSignedFile());
+    return 2 * installed.countLackingRevocations(other) + (isConflict ? 1 : 0);
   }
 
   /** Returns null without a file, or after damage, since other phones have it too. */

@@ -123,7 +123,7 @@ public final class MovementTracker {
       // A failed commit may have lost the move to that fix's zone. An update's commit includes it.
       boolean isStored =
           previous.getCurrentZone() == getCurrentZone()
-              || previous.network.getSerialNumber() != network.getSerialNumber();
+              || !previous.network.getSignedFile().equals(network.getSignedFile());
       position = isStored ? previous.position : null;
       site = isStored ? previous.site : null;
     }

@@ -66,14 +66,19 @@ class MissedRevocationTest {
   }
 
   @Test
-  void fileThatAddsNoRevocationIsNotKept() {
+  void fileThatAddsNoRevocationIsKeptOnlyWhileItHasTheInstalledSerialNumber() {
+    NetworkFile conflicting = NetworkBuilder.startUpdate(SIGNING_KEY, network.file).build();
     TestDevice holder = addPhone(missed);
-    TestDevice other = addPhone(NetworkBuilder.startUpdate(SIGNING_KEY, network.file).build());
+    TestDevice other = addPhone(conflicting);
 
     meetRepeatedly(holder, other);
-
-    assertThat(holder.node.getMissedNetwork()).isNull();
+    assertThat(holder.node.getMissedNetwork()).isSameAs(conflicting);
     assertThat(other.node.getMissedNetwork()).isSameAs(missed);
+
+    holder.node.updateNetwork(revokeNumber(missed, 7));
+    meetRepeatedly(holder, other);
+    assertThat(holder.node.getMissedNetwork()).isNull();
+    assertThat(other.node.getMissedNetwork()).isNull();
   }
 
   @Test

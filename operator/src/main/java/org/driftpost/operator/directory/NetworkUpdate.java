@@ -196,6 +196,8 @@ public final class NetworkUpdate {
     }
     state = state.withRelay(relay.withProvision(Provision.NONE));
     addRevocation(Revocation.create(KeyHolder.Kind.RELAY, relay.name()));
+    // Another copy can revoke the same number, and phones must still return this file to it.
+    builder.revokeCertificate(holderNumbers.next());
   }
 
   void addRevocation(Revocation revocation) {

@@ -268,7 +268,8 @@ final class StateMerger {
         merged.network().getKeySchedule().getValidGenerations(now.getEpochSecond(), 0)) {
       long startSeconds = generation.startSeconds();
       if (generation.number() > 0
-          && baseSchedule.generations().stream().noneMatch(generation::hasSameKeys)
+          && baseSchedule.generations().stream()
+              .noneMatch(each -> keepsExclusions(each, generation))
           && (excludesPhone || startSeconds >= baseStartSeconds)) {
         return Duration.ofSeconds(Math.max(0, startSeconds - now.getEpochSecond()));
       }
@@ -277,6 +278,14 @@ final class StateMerger {
     boolean hasHigherNumber =
         merged.network().getKeySchedule().getNewestNumber() > baseSchedule.getNewestNumber();
     return excludesPhone || hasHigherNumber ? NetworkUpdate.DEFAULT_OVERLAP : null;
+  }
+
+  /** Two copies that each replace one pending generation get the same keys, for other holders. */
+  private boolean keepsExclusions(KeyGeneration baseGeneration, KeyGeneration mergedGeneration) {
+    return baseGeneration.hasSameKeys(mergedGeneration)
+        && baseGeneration.records().keySet().stream()
+            .filter(merged.network()::isRevoked)
+            .allMatch(mergedGeneration.records()::containsKey);
   }
 
   /** Returns what the operator must know before signing {@code next}. */
