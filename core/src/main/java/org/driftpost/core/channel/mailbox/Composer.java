@@ -109,12 +109,7 @@ record Composer(
       orderKey = stream.takeOrderKey(orders.getLatestKey(id), nowSeconds);
       orders.save(id, orderKey);
     } else {
-      long lostDiskKey = TeamOrder.getKeyAfter(identity.getRestoreSeconds());
-      long latestKey =
-          Math.max(lostDiskKey, Math.max(orders.getLatestKey(id), inbox.getLatestKey(id)));
-      orderKey =
-          TeamOrder.selectKey(latestKey, nowSeconds, Device.computeId(identity.getPublicKey()));
-      orders.save(id, orderKey);
+      orderKey = takeTeamKey(id, orders.getLatestKey(id), nowSeconds);
       int offset = TeamOrder.computeOffset(orderKey, nowSeconds);
       group = new GroupOption(directory.getBindHash(id), 0, offset);
     }
@@ -135,6 +130,16 @@ record Composer(
         true);
   }
 
+  /** Takes the team's position after {@code latestOwnKey} and the received messages. */
+  long takeTeamKey(long teamId, long latestOwnKey, long nowSeconds) {
+    long lostDiskKey = TeamOrder.getKeyAfter(identity.getRestoreSeconds());
+    long latestKey = Math.max(lostDiskKey, Math.max(latestOwnKey, inbox.getLatestKey(teamId)));
+    long orderKey =
+        TeamOrder.selectKey(latestKey, nowSeconds, Device.computeId(identity.getPublicKey()));
+    orders.save(teamId, orderKey);
+    return orderKey;
+  }
+
   /** Returns the ID of the attempt that follows {@code row}, which it adds if there is none. */
   long resend(Outbox.Row row) {
     OutboxEntry entry = row.entry();
@@ -150,7 +155,7 @@ record Composer(
     byte[] text = entry.readText(store);
     boolean isAlarm = entry.getAlarm() != null;
     // A retained message has its share already, so a full outbox accepts its resend.
-    if (!outbox.isRetained(entry, clock.getEvictionSeconds())) {
+    if (!outbox.isRetained(entry, outbox.getEvictionSeconds(entry))) {
       outbox.requireQuota(
           entry.getRecordBytes(store),
           Outbox.computeCopyBytes(kind, recipients.size(), text.length),
@@ -166,7 +171,7 @@ record Composer(
     Attempt previous = entry.getLatest();
     long expirySeconds =
         Math.min(
-            nowSeconds + previous.expirySeconds() - previous.createdSeconds(),
+            nowSeconds + previous.getTtlSeconds(),
             entry.getHeader().writtenSeconds() + MessageHeader.MAX_AGE_SECONDS);
     Attempt attempt =
         new Attempt(
@@ -336,7 +341,7 @@ record Composer(
   }
 
   /** Marks the message and its void for each device that they may be due to. */
-  private void markDue(OutboxEntry entry) {
+  void markDue(OutboxEntry entry) {
     if (entry.isToGroup() && entry.getHeader().sequence() > 0) {
       changes.markList(entry.getConversationId());
       if (entry.getAttempts().size() == 1 && entry.isRunning(clock.getWallSeconds())) {
