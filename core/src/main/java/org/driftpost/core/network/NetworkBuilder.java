@@ -331,10 +331,7 @@ public final class NetworkBuilder {
 
   public NetworkFile build() {
     byte[] signerKey = Ed25519.generatePublicKey(signingKey);
-    revokedCertificates.addAll(offices.listRevokedNumbers());
-    keySchedule.generations().stream()
-        .filter(generation -> generation.number() > 0 && !generation.isIssued())
-        .forEach(each -> revokeCertificate(RevocationNumbers.deriveForRotation(signerKey, each)));
+    addDerivedRevocations(signerKey);
     ZoneMap zoneMap = buildZoneMap();
     Sections sections = encodeSections();
     zoneMap.encode(sections);
@@ -379,6 +376,17 @@ public final class NetworkBuilder {
         "bytes",
         "list fewer routes, or rotate the keys with an overlap of 0, which omits the old keys");
     return NetworkFile.decode(encoded);
+  }
+
+  /** Adds the {@link RevocationNumbers}, except one that by chance is a holder's. */
+  private void addDerivedRevocations(byte[] signerKey) {
+    Set<Integer> numbers = new TreeSet<>(offices.listRevokedNumbers());
+    keySchedule.generations().stream()
+        .filter(generation -> generation.number() > 0 && !generation.isIssued())
+        .forEach(each -> numbers.add(RevocationNumbers.deriveForRotation(signerKey, each)));
+    keyHolders.keySet().forEach(holder -> numbers.remove(holder.number()));
+    numbers.removeAll(hubs.keySet());
+    revokedCertificates.addAll(numbers);
   }
 
   private static void checkLength(int length, int maxLength, String unit, String remedy) {

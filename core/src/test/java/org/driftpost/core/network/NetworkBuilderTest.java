@@ -11,6 +11,7 @@ import static org.driftpost.core.network.NetworkFixtures.createSite;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class NetworkBuilderTest {
   private static final List<RelaySite> LINE =
       List.of(createSite(0, 0, 150), createSite(1000, 0, 40), createSite(5000, 0, 150));
+
+  @Test
+  void numberOfARotationRevokesNoHolder() {
+    NetworkFile first = NetworkFixtures.createPairedBuilder(2).build();
+    int number =
+        RevocationNumbers.deriveForRotation(first.getSignerKey(), new KeyGeneration(1, 1000));
+    KeyHolder holder = new KeyHolder(number, KeyHolder.Kind.RELAY, List.of(new Position(0, 0)));
+    Supplier<NetworkBuilder> startRotation =
+        () -> NetworkBuilder.startUpdate(NetworkFixtures.SIGNING_KEY, first).addKeyGeneration(1000);
+
+    assertThat(startRotation.get().build().isRevoked(number)).isTrue();
+    assertThat(startRotation.get().addKeyHolder(holder).build().isRevoked(number)).isFalse();
+  }
 
   @Test
   void networkWithoutSpaceForARotationIsRefusedWithTheRemedy() {

@@ -283,9 +283,9 @@ final class StateMerger {
   /** Two copies that each replace one pending generation get the same keys, for other holders. */
   private boolean keepsExclusions(KeyGeneration baseGeneration, KeyGeneration mergedGeneration) {
     return baseGeneration.hasSameKeys(mergedGeneration)
-        && baseGeneration.records().keySet().stream()
-            .filter(merged.network()::isRevoked)
-            .allMatch(mergedGeneration.records()::containsKey);
+        && merged.network().getRevokedNumbers().stream()
+            .filter(number -> baseGeneration.records().containsKey(number))
+            .allMatch(number -> mergedGeneration.records().containsKey(number));
   }
 
   /** Returns what the operator must know before signing {@code next}. */
