@@ -66,9 +66,11 @@ The test with large records met such a cycle, since a window is a sector wider t
 The journals are not synced. A power loss can drop the last half minute of them, and a bad sector in those same commits then still loses them; the first commit after the start covers them again.
 
 **Wrong guesses.** The journal first omitted the seals. A bad seal before a repaired commit then looked like a torn write, and recovery dropped that commit.
-A journal of 1/256 of the capacity made a batch of 20 sends in a store of 1 MB take 4 fsyncs, so it now also uses free space, up to a segment.
+A journal of 1/256 of the capacity made a batch of 20 sends in a store of 1 MB take 4 fsyncs, so it then also used free space, up to a segment.
+That space is the cache's: with the stores of 150 kB in `DeliveryRegressionTest`, delivery within an area fell from 95% to 89%. A journal now takes 1/512, but 16 kB from a capacity of 1 MB.
+The shares are back within the test's tolerance. Its radio airtime stays higher, 436 s against 428 s, because the second parity still takes 1.3% of such a store; of a relay's 8 MB it takes up to 0.5%.
 
-| Measured in memory | One parity | Two, with journals |
+| Measured in memory, with a capacity of 64 MB | One parity | Two, with journals |
 |---|---|---|
 | Fsyncs for each of 2,000 sends of 150 bytes | 1.028 | 1.049 |
 | Bytes appended for each | 663 | 2,062 |
@@ -78,4 +80,5 @@ A journal of 1/256 of the capacity made a batch of 20 sends in a store of 1 MB t
 | Bytes written / body, 2,500 live envelopes, 4 replaced in each of 50,000 commits | 1.170 | 1.300 |
 | Space for live records in 8 MB | 7,711,376 | 7,666,260 |
 
+With 8 MB, whose journals are smaller, a send takes 1.14 fsyncs and 2,365 bytes, and a batch of 50 takes 4.75 fsyncs.
 The journals' appends reach the flash together, about twice a minute, so a busy node writes fewer pages than those bytes suggest, and a quiet one two more pages for each send.

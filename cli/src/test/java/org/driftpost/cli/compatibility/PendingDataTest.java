@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * the code, never the fixture; {@link PendingFixtureGenerator} describes it.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.3.0", "0.4.0"})
+@ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
 @Execution(ExecutionMode.CONCURRENT)
 class PendingDataTest {
   private static final Map<String, List<String>> ROUTES_BY_RECIPIENT =
@@ -38,9 +38,11 @@ class PendingDataTest {
   /** Two of these end after the change of the network's keys, and before the messages expire. */
   private static final int PHASE_HOURS = 30;
 
+  private final String release;
   private final FixtureNetwork network;
 
   PendingDataTest(String release, @TempDir Path root) throws IOException {
+    this.release = release;
     FixtureNode.copyRelease(Path.of("src/test/pending-data", release), root);
     network = new FixtureNetwork(root, FixtureNode.readOpeningMillis(root));
   }
@@ -51,9 +53,11 @@ class PendingDataTest {
   }
 
   @Test
-  void carriedEnvelopesAreDroppedAndTheirAuthorsSealThemAgain() throws IOException {
+  void carriedEnvelopesBeforeRelease050AreDroppedAndTheirAuthorsSealThemAgain() throws IOException {
     for (String name : List.of("relay", "carrier")) {
-      assertThat(network.getNode(name).node.getStatus().envelopeCount()).as(name).isZero();
+      assertThat(network.getNode(name).node.getStatus().envelopeCount() > 0)
+          .as(name)
+          .isEqualTo(release.equals("0.5.0"));
     }
     network.visitNodes("ben", "ana", "cal", "ana", "cal");
 

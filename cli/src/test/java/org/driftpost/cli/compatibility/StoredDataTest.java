@@ -35,6 +35,13 @@ class StoredDataTest {
     }
   }
 
+  /** The later ones open without a commit, so a copy of theirs shares the node's one state. */
+  static List<Path> listConvertedReleases() throws IOException {
+    return listReleases().stream()
+        .filter(release -> release.getFileName().toString().compareTo("0.5.0") < 0)
+        .toList();
+  }
+
   static List<Path> listReleasesWithEnrollment() throws IOException {
     return listReleases().stream().filter(release -> !release.endsWith("0.1.0")).toList();
   }
@@ -51,7 +58,7 @@ class StoredDataTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listReleases")
+  @MethodSource("listConvertedReleases")
   void nodesOpenWithAllTheirContentAfterAKillAtAnyCommit(Path release) throws IOException {
     for (String name : FixtureGenerator.NODE_NAMES) {
       int commitCount = 0;
@@ -68,7 +75,7 @@ class StoredDataTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listReleases")
+  @MethodSource("listConvertedReleases")
   void copyThatIsPutBackOverItsUpgradedNodeIsRefusedAndOffersItsState(Path release)
       throws IOException {
     FixtureNode.copyRelease(release, root);
