@@ -53,6 +53,7 @@ import org.driftpost.core.channel.protocol.Traffics;
 import org.driftpost.core.channel.protocol.Transmissions;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.protocol.UnsentResets;
+import org.driftpost.core.channel.protocol.WorkBudget;
 import org.driftpost.core.channel.protocol.ZoneUpdater;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Changes;
@@ -83,6 +84,7 @@ public final class Endpoint {
   final Dispatcher dispatcher;
   final Directory directory;
   private final AddressingPolicy policy;
+  private final WorkBudget budget = new WorkBudget();
   private final Suspensions suspensions;
   private final ContactBook contacts;
   private final UnsentResets unsentResets;
@@ -136,7 +138,16 @@ public final class Endpoint {
         new BundleSealer(policy, sealer, packets, transmissions, listener, counters);
     ItemSender sender =
         new ItemSender(
-            channels, clock, store, zones, bundles, transmissions, traffics, timeouts, changes);
+            channels,
+            clock,
+            store,
+            zones,
+            bundles,
+            transmissions,
+            traffics,
+            timeouts,
+            changes,
+            budget);
     dispatcher =
         new Dispatcher(store, channels, clock, carrier, traffics, transmissions, receipts, sender);
     unsentResets = new UnsentResets(channels, carrier, clock);
@@ -209,7 +220,8 @@ public final class Endpoint {
             dispatcher,
             connections,
             zoneUpdater,
-            timeouts);
+            timeouts,
+            budget);
     maintenance =
         new Maintenance(
             receipts,
@@ -364,6 +376,10 @@ public final class Endpoint {
 
   private boolean isCovered(Item message, Device member) {
     return lists.isCovered(message, member);
+  }
+
+  public WorkBudget getWorkBudget() {
+    return budget;
   }
 
   public Messenger getMessenger() {

@@ -45,6 +45,10 @@ final class ValueTable {
     }
   }
 
+  int[] getPage(int pageIndex) {
+    return pages.get(pageIndex);
+  }
+
   int getPageCount() {
     return pages.size();
   }

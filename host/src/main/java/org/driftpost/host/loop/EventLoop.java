@@ -57,6 +57,7 @@ public final class EventLoop implements Closeable {
     this.node = node;
     this.clock = clock;
     this.log = log;
+    node.enableWorkLimit();
   }
 
   public Node getNode() {
@@ -191,6 +192,7 @@ public final class EventLoop implements Closeable {
       while (!closed) {
         runPendingCalls();
         long deadlineMillis = Math.min(runPeriodicTasks(), pollTransports());
+        deadlineMillis = Math.min(deadlineMillis, runRemainingWork());
         if (calls.isEmpty()) {
           handleIdle();
         }
@@ -212,6 +214,20 @@ public final class EventLoop implements Closeable {
         task.cancel(false);
       }
       stoppedCleanly.complete(clean);
+    }
+  }
+
+  /** Returns when the loop must run again. What it has sealed may be due on an open link. */
+  private long runRemainingWork() {
+    if (!node.hasRemainingWork()) {
+      return Long.MAX_VALUE;
+    }
+    try {
+      node.runDueTasks();
+      return clock.getMonotonicMillis();
+    } catch (RuntimeException e) {
+      reportFailure(e);
+      return clock.getMonotonicMillis() + FAILURE_RETRY_MILLIS;
     }
   }
 

@@ -261,10 +261,10 @@ public final class Channels {
     timers.markAt(channel.getId(), dueSeconds);
   }
 
-  /** Removes and returns the channels that the scheduler must examine by {@code limitSeconds}. */
-  public List<Channel> pollScheduled(long limitSeconds) {
+  /** Removes and returns channels that the scheduler must examine by {@code limitSeconds}. */
+  public List<Channel> pollScheduled(long limitSeconds, int maxCount) {
     List<Channel> due = new ArrayList<>(0);
-    while (timers.isDue(limitSeconds)) {
+    while (due.size() < maxCount && timers.isDue(limitSeconds)) {
       Channel channel = find(timers.poll(limitSeconds));
       if (channel != null) {
         due.add(channel);

@@ -100,8 +100,15 @@ final class PendingChains {
         channels.add(channel);
       }
     }
-    channels.addAll(older);
-    channels.addAll(owners);
+    older.addAll(owners);
+    // Each open round keeps this set, and the summary has no value for a further channel.
+    int sendingCount = 0;
+    for (int index = 0; index < older.size() && sendingCount < DirectSummary.VALUE_COUNT; index++) {
+      if (findSendChain(older.get(index)) != null) {
+        channels.add(older.get(index));
+        sendingCount++;
+      }
+    }
   }
 
   private void rotateRandomly(List<Channel> list) {

@@ -142,6 +142,10 @@ public final class Reconciler implements Readiness {
 
   /** Follows a command: applies its changes, and seals what they have made due. */
   public void reconcile() {
+    if (!scheduler.budget().isExhausted()) {
+      // Otherwise each command of a batch would seal a part of the backlog.
+      scheduler.budget().refill();
+    }
     sealShared();
     if (isReady()) {
       // The timers wait for a peer.
@@ -152,6 +156,7 @@ public final class Reconciler implements Readiness {
 
   /** Precedes a round: also runs all timers, and once a day erases old keys, which commits. */
   public void runDueTasks() {
+    scheduler.budget().refill();
     resumeDeletion();
     runDeferredTasks();
     if (!isReady()) {

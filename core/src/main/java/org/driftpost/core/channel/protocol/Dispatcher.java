@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.protocol;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,10 @@ public record Dispatcher(
       store.removeInParts(obsolete, this::remove);
     }
     due.values().forEach(item -> add(device, item));
+    if (sender.isPostponed(device)
+        && due.values().stream().allMatch(item -> isSealed(device, item))) {
+      sender.setPostponed(device, false);
+    }
     Session session = device.getSendingChannel().getSession();
     for (Transmission transmission : transmissions.getAll(device)) {
       if (transmission.sessionId != 0 && !session.sendsOn(transmission.sessionId)) {
@@ -99,11 +104,22 @@ public record Dispatcher(
   }
 
   private void add(Device device, Item item) {
-    if (transmissions.find(device, item.id()) == null) {
+    if (transmissions.contains(device, item.id())) {
+      return;
+    }
+    if (sender.mustPostpone(device, item)) {
+      sender.setPostponed(device, true);
+      sender.requestScan(device);
+    } else {
       Transmission added = new Transmission(device, item, device.getPeerIncarnation());
       transmissions.add(added).added.add(added);
       channels.markActive(device.getSendingChannel(), 0);
     }
+  }
+
+  private boolean isSealed(Device device, Item item) {
+    Transmission transmission = transmissions.find(device, item.id());
+    return transmission != null && (transmission.recordId >= 0 || !transmission.usesShare());
   }
 
   private void remove(Transmission transmission) {
@@ -120,6 +136,7 @@ public record Dispatcher(
 
   /** Drops the device's transmissions. Those that are still due return when it is next marked. */
   public void withdrawAll(Device device) {
+    sender.setPostponed(device, false);
     store.removeInParts(new ArrayList<>(transmissions.getAll(device)), this::remove);
   }
 
@@ -190,6 +207,8 @@ public record Dispatcher(
     Transmission transmission = transmissions.findByShortId(device, shortId);
     if (transmission != null) {
       finishIfAnswered(transmission, answer == Answer.ACKNOWLEDGED && transmission.hasLeft, 0);
+    } else {
+      sender.handleUntrackedAnswer(device);
     }
   }
 
@@ -219,9 +238,14 @@ public record Dispatcher(
   /** Returns the IDs of what may pass to the device directly: the due items, then the covered. */
   public List<Long> listDirectIds(Device device) {
     List<Long> ids = new ArrayList<>();
-    transmissions.getAll(device).stream()
-        .sorted(Transmission.URGENT_FIRST)
-        .forEachOrdered(transmission -> ids.add(transmission.item.id()));
+    List<Item> items = new ArrayList<>();
+    if (sender.isPostponed(device)) {
+      traffics.forEachDue(device, (traffic, item) -> items.add(item));
+    } else {
+      transmissions.getAll(device).forEach(transmission -> items.add(transmission.item));
+    }
+    items.sort(Comparator.comparing(item -> item.kind() != Item.Kind.URGENT_MESSAGE));
+    items.forEach(item -> ids.add(item.id()));
     traffics.forEachCovered(device, (traffic, item) -> ids.add(item.id()));
     return ids;
   }
@@ -269,7 +293,7 @@ public record Dispatcher(
 
   /** Returns whether {@code channel} carries an unexpired item. */
   boolean hasItem(Channel channel) {
-    return hasItem(channel, transmission -> true);
+    return hasItem(channel, transmission -> true) || sender.hasPostponedItem(channel);
   }
 
   boolean hasItem(Channel channel, Predicate<Transmission> filter) {

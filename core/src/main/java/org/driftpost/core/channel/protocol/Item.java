@@ -30,6 +30,11 @@ public record Item(long id, int revision, long endSeconds, Kind kind) {
       return this == MESSAGE || this == URGENT_MESSAGE || this == LIST_COPY;
     }
 
+    /** Returns whether the ordinary share limits it. */
+    boolean isPostponable() {
+      return this == LIST_COPY || this == NOTICE;
+    }
+
     boolean mayUseAlarmReserve() {
       return this == URGENT_MESSAGE || this == ALARM_ACKNOWLEDGMENT;
     }

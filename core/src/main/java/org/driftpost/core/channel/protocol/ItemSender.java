@@ -43,8 +43,12 @@ public final class ItemSender {
   private final Traffics traffics;
   private final Timeouts timeouts;
   private final Changes changes;
+  private final WorkBudget budget;
 
-  /** The devices with items that the share or the throttle holds back, in turn. */
+  /**
+   * The devices with notices or list copies that the share or the throttle holds back, in turn.
+   * Those have no transmission, so the share also bounds the memory.
+   */
   private final Set<Device> postponed = new LinkedHashSet<>(0);
 
   public ItemSender(
@@ -56,7 +60,9 @@ public final class ItemSender {
       Transmissions transmissions,
       Traffics traffics,
       Timeouts timeouts,
-      Changes changes) {
+      Changes changes,
+      WorkBudget budget) {
+    this.budget = budget;
     this.channels = channels;
     this.clock = clock;
     this.store = store;
@@ -83,8 +89,73 @@ public final class ItemSender {
       Device next = postponed.iterator().next();
       for (Device waiting : Arrays.asList(device, next)) {
         if (postponed.remove(waiting)) {
+          postponed.add(waiting);
           requestScan(waiting);
         }
+      }
+    }
+  }
+
+  /** Returns whether items are due to the device that have no transmission. */
+  boolean isPostponed(Device device) {
+    return postponed.contains(device);
+  }
+
+  boolean hasPostponedItem(Channel channel) {
+    return findQueue(channel) != null && postponed.contains(channel.findDevice());
+  }
+
+  void setPostponed(Device device, boolean isPostponed) {
+    if (isPostponed ? postponed.add(device) : postponed.remove(device)) {
+      transmissions.setQueueRetained(device, isPostponed);
+    }
+  }
+
+  /** Returns whether a due item gets no transmission until a scan finds space in the share. */
+  boolean mustPostpone(Device device, Item item) {
+    return item.kind().isPostponable()
+        && (isPostponed(device) || transmissions.getPostponableCount() >= getShareCount());
+  }
+
+  /** A direct delivery may have ended the last of the device's postponed items. */
+  void handleUntrackedAnswer(Device device) {
+    if (isPostponed(device)) {
+      changes.markDevice(device.getId());
+    }
+  }
+
+  private long getShareCount() {
+    return store.records.getLiveLimitBytes() / SHARE_DIVISOR / SHARED_ITEM_BYTES;
+  }
+
+  /** A device that has {@code deviceCount} items in the share gets more below this total. */
+  private long getShareLimit(int deviceCount) {
+    return getShareCount() - (deviceCount == 0 ? 0 : getShareCount() / RESERVE_DIVISOR);
+  }
+
+  /** Gives the device's postponed items transmissions, and returns false if none could fit. */
+  private boolean tryAddPostponed(Device device, Transmissions.Queue queue) {
+    if (!isPostponed(device)
+        || transmissions.getSharedCount() >= getShareLimit(queue.sharedCount)) {
+      return false;
+    }
+    traffics.forEachDue(
+        device,
+        (traffic, item) -> {
+          if (item.kind().isPostponable() && !transmissions.contains(device, item.id())) {
+            transmissions.add(new Transmission(device, item, device.getPeerIncarnation()));
+          }
+        });
+    return true;
+  }
+
+  private void postponeUnsealed(Device device, List<Transmission> examined) {
+    for (Transmission transmission : examined) {
+      if (transmission.recordId < 0
+          && transmission.item.kind().isPostponable()
+          && transmission.equals(transmissions.find(device, transmission.item.id()))) {
+        setPostponed(device, true);
+        transmissions.remove(transmission);
       }
     }
   }
@@ -109,16 +180,37 @@ public final class ItemSender {
       return false;
     }
     long nowSeconds = clock.getNowSeconds();
+    Device device = Objects.requireNonNull(channel.findDevice());
     boolean isScan = queue.scanSeconds <= nowSeconds;
+    boolean hasAddedPostponed = isScan && tryAddPostponed(device, queue);
     List<Transmission> examined = new ArrayList<>(isScan ? queue.getAll() : queue.added);
     queue.added.clear();
     examined.sort(Transmission.URGENT_FIRST);
     Run run = new Run(channel, queue);
-    examined.removeIf(transmission -> !run.examine(transmission));
+    List<Transmission> running = new ArrayList<>();
+    int examinedCount = 0;
+    for (Transmission transmission : examined) {
+      if (budget.isExhausted() && !transmission.isUrgent()) {
+        break;
+      }
+      examinedCount++;
+      if (run.examine(transmission)) {
+        running.add(transmission);
+      }
+    }
     run.flush();
+    queue.added.addAll(examined.subList(examinedCount, examined.size()));
+    if (run.hasFailed || run.lacksShare) {
+      postponeUnsealed(device, examined);
+    }
+    if (run.lacksShare) {
+      setPostponed(device, true);
+    } else if (hasAddedPostponed && !run.hasFailed) {
+      setPostponed(device, false);
+    }
     // Timeouts follow the channel's measured delay, so they are evaluated at least daily.
     long scanSeconds = run.hasFailed ? nowSeconds : nowSeconds + Epochs.EPOCH_SECONDS;
-    for (Transmission transmission : examined) {
+    for (Transmission transmission : running) {
       scanSeconds = Math.min(scanSeconds, getOverdueSeconds(channel, transmission));
       scanSeconds = Math.min(scanSeconds, transmission.getRenewalSeconds());
       scanSeconds = Math.min(scanSeconds, transmission.getEndSeconds());
@@ -137,6 +229,7 @@ public final class ItemSender {
     private @Nullable Bundle bundle;
     boolean hasSealed;
     boolean hasFailed;
+    boolean lacksShare;
 
     Run(Channel channel, Transmissions.Queue queue) {
       this.channel = channel;
@@ -156,13 +249,14 @@ public final class ItemSender {
         return false;
       }
       if (transmission.recordId < 0 && !fitsShare(transmission)) {
-        postponed.add(device);
+        lacksShare = true;
         return false;
       }
       Reason reason = findReason(channel, transmission);
       if (reason == null) {
         return true;
       }
+      budget.chargeItem();
       // Time, or an earlier step of this run, may have ended it.
       DueItem due = traffics.findDue(device, itemId);
       if (due == null || !due.item().equals(transmission.item)) {
@@ -205,16 +299,16 @@ public final class ItemSender {
     }
 
     private boolean fitsShare(Transmission transmission) {
-      long share = store.records.getLiveLimitBytes() / SHARE_DIVISOR / SHARED_ITEM_BYTES;
+
       int newCount = bundle == null ? 0 : bundle.countNewSharedItems();
       int usedCount = transmissions.getSharedCount() + newCount;
       return switch (transmission.item.kind()) {
         case MESSAGE, URGENT_MESSAGE -> true;
-        case EXCLUSION, ALARM_ACKNOWLEDGMENT -> usedCount < share * EXCLUSION_SHARE_FACTOR;
+        case EXCLUSION, ALARM_ACKNOWLEDGMENT ->
+            usedCount < getShareCount() * EXCLUSION_SHARE_FACTOR;
         case LIST_COPY, NOTICE ->
-            queue.sharedCount + newCount == 0
-                ? usedCount < share
-                : !isThrottled && usedCount < share - share / RESERVE_DIVISOR;
+            usedCount < getShareLimit(queue.sharedCount + newCount)
+                && (queue.sharedCount + newCount == 0 || !isThrottled);
       };
     }
   }

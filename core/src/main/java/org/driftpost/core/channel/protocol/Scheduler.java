@@ -32,7 +32,8 @@ public record Scheduler(
     Dispatcher dispatcher,
     Connections connections,
     ZoneUpdater zoneUpdater,
-    Timeouts timeouts) {
+    Timeouts timeouts,
+    WorkBudget budget) {
   /** The pause before a task that lacked space is tried again. */
   public static final int RETRY_SECONDS = 600;
 
@@ -56,13 +57,18 @@ public record Scheduler(
 
   /**
    * Runs the channels whose timers are due by {@code limitSeconds}; with 0, only those that have
-   * new keys or new items. Cheap if there is none.
+   * new keys or new items. Cheap if there is none. What exceeds the budget stays due.
    */
   public void runChannels(long limitSeconds) {
     // A channel that its own run makes due again waits for the next call.
-    for (Channel channel : channels.pollScheduled(limitSeconds)) {
+    for (Channel channel : channels.pollScheduled(limitSeconds, budget.getMaxChannelCount())) {
+      if (budget.isExhausted()) {
+        channels.schedule(channel, 0);
+        continue;
+      }
       long dueSeconds = channels.callIsolated(channel, Epochs.NEVER, () -> runChannel(channel));
-      channels.schedule(channel, dueSeconds);
+      budget.chargeChannel();
+      channels.schedule(channel, budget.isExhausted() ? NEXT_ROUND_SECONDS : dueSeconds);
     }
   }
 

@@ -40,6 +40,9 @@ public final class Transmissions {
     /** How many of them count toward the share. */
     int sharedCount;
 
+    /** Whether it stays while it is empty, for the scans that find postponed items. */
+    private boolean isRetained;
+
     /** The latest bundle, until one of its envelopes leaves or one of its items changes. */
     private @Nullable Bundle unsentBundle;
 
@@ -58,6 +61,7 @@ public final class Transmissions {
 
   private final IntArrayList orphanedRecordIds = new IntArrayList(0);
   private int sharedCount;
+  private int postponableCount;
   private long changeCount;
 
   public Transmissions(ChannelStore store, Channels channels, Carrier carrier, NodeClock clock) {
@@ -154,6 +158,24 @@ public final class Transmissions {
     return sharedCount;
   }
 
+  /** Returns how many are notices or list copies, sealed or not. */
+  int getPostponableCount() {
+    return postponableCount;
+  }
+
+  void setQueueRetained(Device device, boolean isRetained) {
+    changeCount += isRetained ? 1 : 0;
+    Queue queue = queues.computeIfAbsent(device.getId(), id -> new Queue());
+    queue.isRetained = isRetained;
+    removeIfUnused(device, queue);
+  }
+
+  private void removeIfUnused(Device device, Queue queue) {
+    if (queue.byId.isEmpty() && !queue.isRetained) {
+      queues.remove(device.getId());
+    }
+  }
+
   /** Returns how many transmissions have been added or removed, stored or not. */
   public long getChangeCount() {
     return changeCount;
@@ -161,6 +183,7 @@ public final class Transmissions {
 
   Queue add(Transmission transmission) {
     changeCount++;
+    postponableCount += transmission.item.kind().isPostponable() ? 1 : 0;
     Queue queue = queues.computeIfAbsent(transmission.device.getId(), id -> new Queue());
     queue.byId.put(transmission.item.id(), transmission);
     queue.byShortId.put((int) transmission.item.id(), transmission);
@@ -266,6 +289,7 @@ public final class Transmissions {
   /** Stages the removal of the record, and of the envelopes that it still names. */
   void remove(Transmission transmission) {
     changeCount++;
+    postponableCount -= transmission.item.kind().isPostponable() ? 1 : 0;
     withdrawEnvelopes(transmission);
     forgetEnvelopes(transmission);
     if (transmission.recordId >= 0) {
@@ -276,9 +300,7 @@ public final class Transmissions {
     queue.unsentBundle = null;
     queue.byId.remove(transmission.item.id());
     queue.byShortId.remove((int) transmission.item.id());
-    if (queue.byId.isEmpty()) {
-      queues.remove(transmission.device.getId());
-    }
+    removeIfUnused(transmission.device, queue);
   }
 
   private void setRecordId(Transmission transmission, int recordId) {
