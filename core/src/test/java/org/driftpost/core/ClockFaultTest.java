@@ -174,6 +174,19 @@ class ClockFaultTest {
     assertThat(visitor.node.getStatus().homeZone()).isEqualTo(zoned.getZone(0));
   }
 
+  @Test
+  void confirmedDateHidesOldMessagesAtOnceAndAfterAPowerLoss() {
+    alice.send("bob", "old");
+    network.meet(alice, bob);
+    stepWallClock(40 * DAY_MILLIS);
+    bob.restartAfterPowerLoss();
+
+    bob.node.confirmWallClock();
+    bob.restartAfterPowerLoss();
+
+    assertThat(bob.node.getMessenger().listInbox(null, 10)).isEmpty();
+  }
+
   private void stepWallClock(long millis) {
     clock.setWallMillis(clock.getWallMillis() + millis);
   }

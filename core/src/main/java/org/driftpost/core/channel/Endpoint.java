@@ -471,6 +471,11 @@ public final class Endpoint {
     return reconciler.checkReconciled();
   }
 
+  /** Stages what a change of the clock has made due. It adds no envelope. */
+  public void runDeferredTasks() {
+    reconciler.runDeferredTasks();
+  }
+
   /** Stages the count markers that are due. Call it when a peer is about to take envelopes. */
   public void sendDueMarkers() {
     if (reconciler.isReady()) {

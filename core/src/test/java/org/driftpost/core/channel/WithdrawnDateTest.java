@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SettableClock;
@@ -176,6 +177,25 @@ class WithdrawnDateTest extends GroupFixture {
     alice.fetch(bob.takeEnvelopes());
 
     assertThat(alice.receiveAllTexts()).containsExactly("text");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24, true", "47, true", "24, false"})
+  void messageFromAClockThatStaysAheadIsShownAtOnce(int leadHours, boolean meetsDirectly) {
+    SettableClock bobClock = new SettableClock(clock.getWallMillis());
+    bob = new TestEndpoint(bobClock, NETWORK, 2);
+    importChannel();
+    bobClock.setWallMillis(clock.getWallMillis() + leadHours * 1000L * HOUR_SECONDS);
+    List<String> texts = IntStream.range(0, 12).mapToObj(Integer::toString).toList();
+    for (String text : texts) {
+      bob.send("alice", text);
+      if (meetsDirectly) {
+        TestEndpoint.exchangeDirectly(alice, bob);
+      } else {
+        alice.carry(bob.takeEnvelopes());
+      }
+    }
+    assertThat(alice.receiveTexts()).isEqualTo(texts);
   }
 
   private void stepDate(int dayCount) {

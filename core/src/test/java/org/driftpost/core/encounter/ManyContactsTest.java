@@ -66,6 +66,28 @@ class ManyContactsTest {
   }
 
   @Test
+  void simultaneousVisitorsShareOneSetOfAddressesAndEachDelivers() {
+    List<byte[]> envelopes = connectContacts(4000, 80, 1);
+    List<TestLink> links = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      TestDevice visitor = addLargePhone();
+      List<byte[]> carried = network.createEnvelopes(10_000, 0, network.getZone(0));
+      carried.addAll(envelopes.subList(10 * index, 10 * index + 10));
+      network.createPeer(0, 0).ignoreOffers().sendCopies(carried, LIGHT_WEIGHT).visit(visitor);
+      links.add(new TestLink(office, visitor, TestLink.WIFI));
+    }
+
+    for (int step = 0; step < 1000; step++) {
+      links.forEach(TestLink::step);
+    }
+
+    assertThat(office.receiveTexts()).hasSize(80);
+    // Each visitor's search has lost the addresses to another at least once.
+    assertThat(office.node.getCounters().get(Counter.ADDRESS_TESTS))
+        .isBetween(2 * 8 * 4000 * 24L, 6 * 8 * 4000 * 25L);
+  }
+
+  @Test
   void linkThatStaysUpRepeatsTheWholeAnnouncementOnlyRarely() {
     connectContacts(400, 0, 0);
     List<byte[]> envelopes = network.createEnvelopes(30_000, 0, network.getZone(0));

@@ -166,7 +166,8 @@ final class AddressRanking {
           runCount += AddressIndex.countRuns(indexes);
         });
     index.reserveCapacity(addressCount, runCount);
-    LongArrayList result = new LongArrayList(nextUnrankedPosition);
+    // Without the spare capacity, the first new chain would enlarge the list by half.
+    LongArrayList result = new LongArrayList(nextUnrankedPosition + nextUnrankedPosition / 32);
     result.resize(nextUnrankedPosition);
 
     resetPositions();
@@ -265,10 +266,12 @@ final class AddressRanking {
 
   /** Returns whether only a wrong clock or a reused invitation can add an envelope. */
   private static boolean isUnexpected(ReceiveWindow window) {
-    ReceiveChain chain = window.chain;
-    Session session = chain.getChannel().getSession();
-    return window.isComplete()
-        || (chain.kind == ReceiveChain.Kind.INVITATION && session.getInvitationSecret() == null);
+    return window.isComplete() || isOfUsedInvitation(window);
+  }
+
+  static boolean isOfUsedInvitation(ReceiveWindow window) {
+    return window.chain.kind == ReceiveChain.Kind.INVITATION
+        && window.chain.getChannel().getSession().getInvitationSecret() == null;
   }
 
   /** Returns the share of the window's envelopes that reach this node's zone around now. */

@@ -60,6 +60,9 @@ public final class AddressTable {
   /** With more channels, an idle window's keys are derived again when they are needed. */
   private static final int MAX_CACHED_CHANNEL_COUNT = 8192;
 
+  /** The first indexes that are recognized in the epochs of a sender whose clock is ahead. */
+  private static final int FUTURE_INDEX_COUNT = 4;
+
   private static final int RETIRED_FILTER_SIZE = 1 << 11;
 
   /** Indexes of a window that were added between two rankings. */
@@ -257,6 +260,8 @@ public final class AddressTable {
     for (ReceiveChain chain : chains) {
       if (chain.kind == ReceiveChain.Kind.RECOVERY) {
         addBackupAddresses(chain, untilSeconds);
+      } else if (chain.kind == ReceiveChain.Kind.FINAL) {
+        addFutureAddresses(chain, untilSeconds);
       }
     }
     return addresses;
@@ -302,6 +307,28 @@ public final class AddressTable {
                 LocalIndexes.collectRange(window, 0, SendChain.RECOVERY_INDEX_COUNT, indexes));
       }
     }
+  }
+
+  /** They are too unlikely for the test budget, and are found when their envelopes arrive. */
+  private void addFutureAddresses(ReceiveChain chain, long untilSeconds) {
+    int rankedEpoch =
+        chain.getSendingEpoch(Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS));
+    int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.MAX_FUTURE_SECONDS);
+    for (int epoch = rankedEpoch + 1; epoch <= lastEpoch; epoch++) {
+      for (int zone : zones.getReceivingZones(chain.getChannel(), epoch).toArray()) {
+        ReceiveWindow window = chain.getWindow(epoch, zone);
+        if (window != null) {
+          window.setLocalEnd(0);
+          int end = window.getKnownCount() + FUTURE_INDEX_COUNT;
+          addAddresses(
+              window,
+              (unused, indexes) ->
+                  LocalIndexes.collectRange(
+                      window, Math.max(0, end - 2 * FUTURE_INDEX_COUNT), end, indexes));
+        }
+      }
+    }
+    limitCache(chain);
   }
 
   /** Makes the indexes that {@code selector} appends known to {@link #find} and the next scan. */
@@ -418,10 +445,15 @@ public final class AddressTable {
   private void addDirectAddresses(Channel channel) {
     long nowSeconds = clock.getNowSeconds();
     int firstEpoch = Epochs.getEpoch(nowSeconds - Epochs.CLOCK_SKEW_SECONDS);
-    int lastEpoch = Epochs.getEpoch(nowSeconds + Epochs.CLOCK_SKEW_SECONDS);
+
     // Any zone's window has the epoch's direct address; the home zone's is already cached.
     int zone = zones.getSpaceZone(Zones.getHome(zones.getOwnZones()));
     for (ReceiveChain chain : channel.getSession().getReceiveChains()) {
+      int leadSeconds =
+          chain.kind == ReceiveChain.Kind.FINAL
+              ? Epochs.MAX_FUTURE_SECONDS
+              : Epochs.CLOCK_SKEW_SECONDS;
+      int lastEpoch = Epochs.getEpoch(nowSeconds + leadSeconds);
       for (int epoch = chain.getSendingEpoch(firstEpoch);
           epoch <= chain.getSendingEpoch(lastEpoch);
           epoch++) {

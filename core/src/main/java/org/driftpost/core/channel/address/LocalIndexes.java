@@ -44,6 +44,10 @@ final class LocalIndexes {
   void collectAll(ReceiveWindow window, IntArrayList indexes) {
     if (!window.isReusable()) {
       window.setLocalEnd(0);
+      if (idleMarkerCount < CountMarker.MAX_COUNT && AddressRanking.isOfUsedInvitation(window)) {
+        // A further holder starts each day at index 0, which the ranking has.
+        return;
+      }
       collectLookahead(window, indexes);
       int markerCount = window.getKnownCount() == 0 ? idleMarkerCount : CountMarker.MAX_COUNT;
       collectMarkers(window, 0, markerCount, indexes);

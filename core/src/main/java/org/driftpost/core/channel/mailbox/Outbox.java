@@ -16,6 +16,7 @@ import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.MessageHistory;
+import org.driftpost.core.channel.wire.MessageHeader;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordStore;
@@ -464,6 +465,8 @@ final class Outbox implements MessageHistory {
   void removeOld() {
     long limitSeconds = state.getLimitSeconds(clock.getConfirmedSeconds());
     long confirmedSeconds = clock.getConfirmedWallSeconds();
+    // A shorter retention erases only the text, since the recipient may still lack the void.
+    long voidLimitSeconds = confirmedSeconds - MessageHeader.MAX_AGE_SECONDS;
     List<OutboxEntry> old = listAll();
     byVoidId.clear();
     old.forEach(this::updateSets);
@@ -474,8 +477,13 @@ final class Outbox implements MessageHistory {
     store.removeInParts(
         old,
         entry -> {
-          remove(entry);
-          identity.requestErasure();
+          if (!entry.hasVoid() || entry.getLatest().createdSeconds() < voidLimitSeconds) {
+            remove(entry);
+            identity.requestErasure();
+          } else if (entry.isListed()) {
+            delete(entry);
+            identity.requestErasure();
+          }
         });
   }
 

@@ -185,6 +185,7 @@ public final class ItemSender {
     boolean hasAddedPostponed = isScan && tryAddPostponed(device, queue);
     List<Transmission> examined = new ArrayList<>(isScan ? queue.getAll() : queue.added);
     queue.added.clear();
+    queue.added.trimToSize();
     examined.sort(Transmission.URGENT_FIRST);
     Run run = new Run(channel, queue);
     List<Transmission> running = new ArrayList<>();

@@ -23,16 +23,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The transmissions of all devices, their records, and their envelopes at the carrier. */
 public final class Transmissions {
+  /** A bundle keeps its packets in memory, so only this many devices' latest ones can grow. */
+  private static final int MAX_UNSENT_BUNDLE_COUNT = 1024;
+
+  /** A queue up to this length is searched, and has no index. */
+  private static final int MAX_UNINDEXED_COUNT = 32;
+
   /** One device's transmissions. */
   static final class Queue {
     /** By the low 32 bits of the item's ID, which an answer names. Never iterated. */
-    private final IntObjectHashMap<Transmission> byShortId = new IntObjectHashMap<>(0);
+    private @Nullable IntObjectHashMap<Transmission> byShortId;
 
     /** By the item's ID, oldest first. */
     private final Map<Long, Transmission> byId = new LinkedHashMap<>(2);
 
     /** Those that have become due, or lost a shared envelope, since the last sealing. */
-    final List<Transmission> added = new ArrayList<>(0);
+    final ArrayList<Transmission> added = new ArrayList<>(0);
 
     /** When all of them next need to be examined. */
     long scanSeconds = Epochs.NEVER;
@@ -43,9 +49,6 @@ public final class Transmissions {
     /** Whether it stays while it is empty, for the scans that find postponed items. */
     private boolean isRetained;
 
-    /** The latest bundle, until one of its envelopes leaves or one of its items changes. */
-    private @Nullable Bundle unsentBundle;
-
     Collection<Transmission> getAll() {
       return byId.values();
     }
@@ -55,6 +58,9 @@ public final class Transmissions {
   private final Carrier carrier;
   private final NodeClock clock;
   private final Map<Long, Queue> queues = new LinkedHashMap<>(0);
+
+  /** Each device's latest bundle, until one of its envelopes leaves or one of its items changes. */
+  private final Map<Device, Bundle> unsentBundles = new LinkedHashMap<>(0);
 
   /** The transmissions that each envelope holds. Never iterated. */
   private final LongObjectHashMap<List<Transmission>> byAddress = new LongObjectHashMap<>(0);
@@ -131,7 +137,15 @@ public final class Transmissions {
 
   @Nullable Transmission findByShortId(Device device, int shortId) {
     Queue queue = findQueue(device);
-    return queue == null ? null : queue.byShortId.get(shortId);
+    if (queue != null && queue.byShortId != null) {
+      return queue.byShortId.get(shortId);
+    }
+    for (Transmission transmission : getAll(device)) {
+      if ((int) transmission.item.id() == shortId) {
+        return transmission;
+      }
+    }
+    return null;
   }
 
   /** Returns a new list of those that the envelope at {@code address} holds. */
@@ -141,7 +155,7 @@ public final class Transmissions {
 
   /** Returns the device's latest bundle if no peer has taken any of its envelopes, or null. */
   @Nullable Bundle findUnsentBundle(Device device) {
-    Bundle bundle = Objects.requireNonNull(findQueue(device)).unsentBundle;
+    Bundle bundle = unsentBundles.get(device);
     return bundle != null
             && bundle.envelopes.stream()
                 .allMatch(each -> carrier.holdsUnsentEnvelope(each.address().computeValue()))
@@ -150,7 +164,13 @@ public final class Transmissions {
   }
 
   void setUnsentBundle(Device device, @Nullable Bundle bundle) {
-    Objects.requireNonNull(findQueue(device)).unsentBundle = bundle;
+    unsentBundles.remove(device);
+    if (bundle != null) {
+      unsentBundles.put(device, bundle);
+    }
+    if (unsentBundles.size() > MAX_UNSENT_BUNDLE_COUNT) {
+      unsentBundles.remove(unsentBundles.keySet().iterator().next());
+    }
   }
 
   /** Returns how many notices and list copies are sealed. */
@@ -159,7 +179,7 @@ public final class Transmissions {
   }
 
   /** Returns how many are notices or list copies, sealed or not. */
-  int getPostponableCount() {
+  public int getPostponableCount() {
     return postponableCount;
   }
 
@@ -186,7 +206,13 @@ public final class Transmissions {
     postponableCount += transmission.item.kind().isPostponable() ? 1 : 0;
     Queue queue = queues.computeIfAbsent(transmission.device.getId(), id -> new Queue());
     queue.byId.put(transmission.item.id(), transmission);
-    queue.byShortId.put((int) transmission.item.id(), transmission);
+    if (queue.byShortId != null) {
+      queue.byShortId.put((int) transmission.item.id(), transmission);
+    } else if (queue.byId.size() > MAX_UNINDEXED_COUNT) {
+      IntObjectHashMap<Transmission> index = new IntObjectHashMap<>();
+      queue.getAll().forEach(each -> index.put((int) each.item.id(), each));
+      queue.byShortId = index;
+    }
     return queue;
   }
 
@@ -297,9 +323,13 @@ public final class Transmissions {
       setRecordId(transmission, -1);
     }
     Queue queue = Objects.requireNonNull(findQueue(transmission.device));
-    queue.unsentBundle = null;
+    unsentBundles.remove(transmission.device);
     queue.byId.remove(transmission.item.id());
-    queue.byShortId.remove((int) transmission.item.id());
+    if (queue.byId.size() <= MAX_UNINDEXED_COUNT / 2) {
+      queue.byShortId = null;
+    } else if (queue.byShortId != null) {
+      queue.byShortId.remove((int) transmission.item.id());
+    }
     removeIfUnused(transmission.device, queue);
   }
 
