@@ -118,7 +118,11 @@ public final class AddressTable {
     rankIfOutdated();
     removeRetired();
     int budget = getBudget(announcer);
-    addresses.ensureCapacity(addresses.size() + following.size() + budget + budget / 64);
+    int capacity = addresses.size() + following.size() + budget + budget / 32;
+    if (addresses.buffer.length < capacity - budget / 64) {
+      // The list's own growth would add a half to an office's 8 MB.
+      addresses.buffer = Arrays.copyOf(addresses.buffer, capacity);
+    }
     addresses.add(following.buffer, 0, following.size());
     // Three tiers: every time, about every fourth time, and as often as the rest of the budget
     // allows.

@@ -32,15 +32,17 @@ public record StaffEntry(
   public StaffEntry {
     id = ContactNames.getKey(id);
     name = ContactNames.normalize(name);
-    village = ContactNames.normalize(village);
-    team = ContactNames.normalize(team);
-    supervisorId = ContactNames.getKey(supervisorId);
+    // An office keeps 40,000 rows, which repeat these values.
+    village = ContactNames.normalize(village).intern();
+    team = ContactNames.normalize(team).intern();
+    supervisorId = ContactNames.getKey(supervisorId).intern();
     lists =
-        lists.stream()
-            .map(ContactNames::normalize)
-            .distinct()
-            .sorted()
-            .collect(Collectors.toList());
+        new ArrayList<>(
+            lists.stream()
+                .map(list -> ContactNames.normalize(list).intern())
+                .distinct()
+                .sorted()
+                .collect(Collectors.toList()));
   }
 
   /** Reverses {@link #toFields}. */

@@ -46,8 +46,8 @@ public final class SendChain {
 
   public final KeyChain keys;
 
-  /** By address space, the most recently added last. */
-  final Map<Integer, Integer> counts = new LinkedHashMap<>(0);
+  /** By address space, the most recently added last. Immutable until the first is set. */
+  private Map<Integer, Integer> counts = Collections.emptyMap();
 
   /** Immutable while it is empty, as it is for most chains. */
   private Map<Integer, MarkerSchedule> markers = Collections.emptyMap();
@@ -91,6 +91,7 @@ public final class SendChain {
   }
 
   public void setCount(int space, int count) {
+    counts = counts.isEmpty() ? new LinkedHashMap<>(2) : counts;
     counts.put(space, count);
     if (counts.size() > MAX_COUNTED_SPACES) {
       counts.remove(counts.keySet().iterator().next());

@@ -11,6 +11,7 @@ import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.protocol.Bundle.Entry;
 import org.driftpost.core.channel.protocol.Bundle.Reason;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.MessageHeader;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
@@ -174,7 +175,7 @@ public final class BundleSealer {
       member.isPrivate = message != null && message.group() == null;
       member.chainNumber = channel.getSession().getSendChainNumber();
       member.carriedIds = Packet.NO_IDS;
-      member.unsentAddresses.clear();
+      member.unsentAddresses = Fields.NO_LONGS;
       members.add(member);
     }
     Transmission last = bundle.getLast().transmission();
@@ -193,7 +194,8 @@ public final class BundleSealer {
       transmissions.addEnvelope(members, address);
       unsent.envelopes.add(new Bundle.Slot(address, index));
       if (last.carriedIds.length > 0) {
-        last.unsentAddresses.add(value);
+        last.unsentAddresses =
+            org.bouncycastle.util.Arrays.concatenate(last.unsentAddresses, new long[] {value});
       }
       payload.packets().stream()
           .filter(packet -> packet.message() != null)

@@ -166,8 +166,7 @@ public record Dispatcher(
     traffics.handleDeparture(device, transmission.item.id(), transmission.incarnation);
     // Until its envelope to each zone has left, one with the acknowledgments could be withdrawn.
     if (device.getSession().sendsOn(transmission.sessionId)
-        && transmission.unsentAddresses.removeFirst(address) >= 0
-        && transmission.unsentAddresses.isEmpty()) {
+        && transmission.removeUnsentAddress(address)) {
       receipts.markSent(device, transmission.carriedIds);
       transmission.carriedIds = Packet.NO_IDS;
     }

@@ -1,8 +1,8 @@
 package org.driftpost.core.channel.protocol;
 
-import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.driftpost.core.channel.device.Channels;
@@ -73,7 +73,7 @@ final class Transmission {
   int[] carriedIds = Packet.NO_IDS;
 
   /** The envelopes with {@link #carriedIds} that have yet to leave. */
-  final LongArrayList unsentAddresses = new LongArrayList(0);
+  long[] unsentAddresses = Fields.NO_LONGS;
 
   Transmission(Device device, Item item, long incarnation) {
     this.device = device;
@@ -105,6 +105,13 @@ final class Transmission {
   boolean isLatest(Sealer.Address address) {
     int latestCount = Zones.getTrip(zones) == Zones.NONE ? 1 : 2;
     return addresses.lastIndexOf(address) >= Math.max(0, addresses.size() - latestCount);
+  }
+
+  /** Returns whether {@code address} was the last of the {@link #unsentAddresses}. */
+  boolean removeUnsentAddress(long address) {
+    int previousCount = unsentAddresses.length;
+    unsentAddresses = Arrays.stream(unsentAddresses).filter(each -> each != address).toArray();
+    return previousCount > 0 && unsentAddresses.length == 0;
   }
 
   boolean isUrgent() {
