@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The tester's script, with `JAVA_OPTS=-XX:MaxRAM=1g`. The project has no test of it.
+**Test.** `PackagedLauncherTest` checks the option.

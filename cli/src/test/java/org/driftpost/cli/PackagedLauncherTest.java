@@ -19,6 +19,7 @@ class PackagedLauncherTest {
     "worker --threads=2, -XX:MaxRAMPercentage=60, -XX:+ExitOnOutOfMemoryError",
     "network forecast, -XX:MaxRAMPercentage=60, -XX:+ExitOnOutOfMemoryError",
     "staff sync, -XX:InitialRAMPercentage=25, -XX:FreqInlineSize=100",
+    "staff key, -XX:MaxNewSize=400m, -Xlog:gc+ergo=off",
     "run, -XX:+UseSerialGC, -Xms16m"
   })
   void commandGetsItsJvmOptions(

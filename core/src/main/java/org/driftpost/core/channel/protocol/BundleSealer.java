@@ -194,8 +194,7 @@ public final class BundleSealer {
       transmissions.addEnvelope(members, address);
       unsent.envelopes.add(new Bundle.Slot(address, index));
       if (last.carriedIds.length > 0) {
-        last.unsentAddresses =
-            org.bouncycastle.util.Arrays.concatenate(last.unsentAddresses, new long[] {value});
+        last.addUnsentAddress(value);
       }
       payload.packets().stream()
           .filter(packet -> packet.message() != null)

@@ -107,6 +107,11 @@ final class Transmission {
     return addresses.lastIndexOf(address) >= Math.max(0, addresses.size() - latestCount);
   }
 
+  void addUnsentAddress(long address) {
+    unsentAddresses = Arrays.copyOf(unsentAddresses, unsentAddresses.length + 1);
+    unsentAddresses[unsentAddresses.length - 1] = address;
+  }
+
   /** Returns whether {@code address} was the last of the {@link #unsentAddresses}. */
   boolean removeUnsentAddress(long address) {
     int previousCount = unsentAddresses.length;
