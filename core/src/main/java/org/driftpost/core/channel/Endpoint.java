@@ -286,7 +286,7 @@ public final class Endpoint {
     GrantReceiver grantReceiver =
         new GrantReceiver(store, changes, identity, devices, directory, carrier);
     // A group's facts and its key precede its messages.
-    traffics.add(contacts.getTraffic());
+    contacts.listTraffic().forEach(traffics::add);
     traffics.add(lists);
     mailbox.listTraffic().forEach(traffics::add);
     traffics.add(grantForwarder);

@@ -56,6 +56,8 @@ public enum RecordType {
   PEER_LOG(51),
   EARLY_NOTICE(52),
   OFFICE(55),
+  NOTICE_RECEIPTS(56),
+  TEAM_FREEZE(57),
 
   HOLDER_STATEMENT(60),
   STAFF_HOLDER(61);
@@ -87,6 +89,7 @@ public enum RecordType {
     return code == CONTACT.code
         || code == GROUP_STATE.code
         || code == FACT.code
+        || code == TEAM_FREEZE.code
         || (isNew && (code == DEVICE.code || code == INVITATION.code));
   }
 

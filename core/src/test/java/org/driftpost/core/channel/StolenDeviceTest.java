@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier decision or another team must not undo what a node knows of a replaced device. */
 class StolenDeviceTest extends GroupFixture {
@@ -425,9 +424,6 @@ class StolenDeviceTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a member without the report cannot tell the thief from the creator",
-      withExceptions = AssertionError.class)
   void thiefsAdditionGetsNothingFromAMemberWithoutTheReport() {
     TestEndpoint mallory = addContact("mallory");
     createGroup(false, "ben", "cai");
@@ -443,9 +439,6 @@ class StolenDeviceTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a removal may be a true one from before the theft",
-      withExceptions = AssertionError.class)
   void memberThatKnowsOfTheTheftIgnoresTheThiefsRemoval() {
     addContact("dawa");
     createGroup(false, "ben", "cai", "dawa");

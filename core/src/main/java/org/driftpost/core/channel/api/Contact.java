@@ -109,7 +109,12 @@ public record Contact(
     /**
      * A revoked office has introduced it. Messages wait for a confirmation, or for another office.
      */
-    INTRODUCER_REVOKED;
+    INTRODUCER_REVOKED,
+    /**
+     * The team's creator has changed the members since its device was reported as replaced. Those
+     * changes have no effect, and messages still pass. Declining applies them.
+     */
+    ROSTER_FROZEN;
 
     /** Returns false if it only informs the owner. */
     public boolean needsDecision() {

@@ -40,6 +40,7 @@ public record ContactCommands(
     MemberContacts memberContacts,
     Directory directory,
     GroupCommands groupCommands,
+    TeamFreezes freezes,
     OfficeState office) {
 
   /** A repeated {@code idempotencyKey} returns the same URI while that invitation is open. */
@@ -429,12 +430,13 @@ public record ContactCommands(
     }
     contacts.save(contact);
     groupCommands.trustDevice(device.getId());
+    freezes.trustDevice(device.getId());
     connections.handleAcceptance(device);
   }
 
   public void declineContact(long contactId) {
     ContactRecord contact = contacts.get(contactId);
-    if (groupCommands.tryDecline(contact)) {
+    if (freezes.tryDecline(contact.id) || groupCommands.tryDecline(contact)) {
       return;
     }
     store.requireSpace(0);

@@ -25,6 +25,7 @@ record ContactReconciler(
     FactReceiver receiver,
     MemberContacts memberContacts,
     GroupReconciler groupReconciler,
+    TeamFreezes freezes,
     Recipients recipients,
     LostContacts lostContacts,
     OfficeFollower follower,
@@ -93,6 +94,7 @@ record ContactReconciler(
   public void reconcileGroup(long groupId) {
     GroupRecord group = groups.find(groupId);
     if (group != null) {
+      freezes.reconcileGroup(group);
       receiver.releaseEarlyNotices(group);
       follower.reconcileGroup(group);
       staff.reconcileGroup(group);

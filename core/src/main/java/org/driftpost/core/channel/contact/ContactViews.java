@@ -296,6 +296,9 @@ public record ContactViews(
     if (roster.isRevoked()) {
       return Problem.OFFICE_REVOKED;
     }
+    if (roster.group().freezeEffect.senderId() != 0 && roster.isAccepted()) {
+      return Problem.ROSTER_FROZEN;
+    }
     long sinceSeconds = roster.group().provisionalSeconds;
     return sinceSeconds != 0
             && roster.getMembership() == Membership.ACTIVE
@@ -306,6 +309,10 @@ public record ContactViews(
 
   /** Returns the contact of the issuer behind a hold; the group, if that issuer has none. */
   private @Nullable ContactRecord findReporter(ContactRecord contact) {
+    GroupRecord team = groups.find(contact.id);
+    if (team != null) {
+      return rules.findContact(team.freezeEffect.senderId());
+    }
     Fact offer = rules.findOffer(contact);
     List<Fact> causes = offer != null ? List.of(offer) : rules.listHolds(contact);
     if (causes.isEmpty()

@@ -104,6 +104,9 @@ final class GroupRecord {
    */
   @Nullable Set<Long> trustedDeviceIds;
 
+  /** Not stored: {@link TeamFreezes} computes it. */
+  TeamFreeze.Effect freezeEffect = TeamFreeze.Effect.NONE;
+
   /** The index of each imported subject in {@link GroupHead#importedMembers}. */
   final Map<Long, Integer> importedIndexes = new LinkedHashMap<>(0);
 

@@ -15,5 +15,8 @@ final class NoticeCodes {
   /** An unsigned fact of the recipient, which is a restored office. */
   static final int RETURNED_FACT = 22;
 
+  /** A member's report that the creator's device is replaced. */
+  static final int FREEZE = 24;
+
   private NoticeCodes() {}
 }

@@ -237,6 +237,9 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
 
   /** Returns false for a device that only a creator has added who may be a thief. */
   boolean isTrusted(long deviceId) {
+    if (group.freezeEffect.heldDeviceIds().contains(deviceId)) {
+      return false;
+    }
     return group.trustedDeviceIds != null
         ? group.trustedDeviceIds.contains(deviceId)
         : isCreatorTrusted()
@@ -245,7 +248,8 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
 
   List<Long> listUntrustedSubjects() {
     List<Long> subjects = new ArrayList<>(0);
-    for (Member member : group.trustedDeviceIds == null ? List.<Member>of() : log.getMembers()) {
+    boolean trustsAll = group.trustedDeviceIds == null && group.freezeEffect.senderId() == 0;
+    for (Member member : trustsAll ? List.<Member>of() : log.getMembers()) {
       if (member.getStatus() == Status.ACTIVE
           && !isTrusted(member.getHeads().get(0).getDeviceId())) {
         subjects.add(member.getSubject());

@@ -74,6 +74,7 @@ public final class Fact {
   private final byte[] content;
   private final byte[] signature;
   private final boolean isLocal;
+  private final boolean isVoid;
   private final long hash;
   private final Kind kind;
   private final long position;
@@ -85,13 +86,19 @@ public final class Fact {
 
   /** Skips the bytes that follow the known fields. */
   private Fact(long issuerId, byte[] content, byte[] signature, boolean isLocal) {
+    this(issuerId, content, signature, isLocal, false);
+  }
+
+  private Fact(long issuerId, byte[] content, byte[] signature, boolean isLocal, boolean isVoid) {
+    this.isVoid = isVoid;
     this.content = content;
     this.signature = signature;
     this.isLocal = isLocal;
     hash = readHash(ByteBuffer.wrap(Sha256.hash(content)));
     ByteBuffer input = ByteBuffer.wrap(content);
     log = new LogId(issuerId, input.getLong());
-    kind = Kind.values()[Math.min(Fields.getUnsignedByte(input), Kind.UNKNOWN.ordinal())];
+    int code = Math.min(Fields.getUnsignedByte(input), Kind.UNKNOWN.ordinal());
+    kind = isVoid ? Kind.UNKNOWN : Kind.values()[code];
     position = Fields.getLongVarint(input);
     subject = input.getLong();
     parents = new long[Fields.getUnsignedByte(input)];
@@ -205,6 +212,13 @@ public final class Fact {
   /** Returns this fact as one that another node has stated. */
   public Fact copyAsReceived() {
     return new Fact(log.issuerId(), content, signature, false);
+  }
+
+  /** A void fact counts as one of an unknown kind. That is neither stored nor sent. */
+  Fact withVoid(boolean nextIsVoid) {
+    return nextIsVoid == isVoid
+        ? this
+        : new Fact(log.issuerId(), content, signature, isLocal, nextIsVoid);
   }
 
   /** Returns whether this disk has issued it, so that it tells the owner nothing new. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.channel.fact.Fact.Kind;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The known facts of one log. Immutable, and independent of the order of their arrival. */
@@ -103,6 +104,14 @@ public final class FactLog {
   private static <T> void insertSorted(List<T> list, T element, Comparator<T> order) {
     int index = Collections.binarySearch(list, element, order);
     list.add(index < 0 ? -index - 1 : index, element);
+  }
+
+  /** Returns this log with exactly those facts void, which are still counted and passed on. */
+  public FactLog withVoidFacts(Predicate<Fact> isVoid) {
+    List<Fact> mapped = new ArrayList<>();
+    members.forEach(member -> mapped.addAll(member.getFacts()));
+    mapped.replaceAll(fact -> fact.withVoid(isVoid.test(fact)));
+    return createEmpty(id).merge(mapped);
   }
 
   public LogId getId() {

@@ -1,0 +1,271 @@
+package org.driftpost.core.channel.contact;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.driftpost.core.channel.contact.TeamFreeze.Effect;
+import org.driftpost.core.channel.contact.TeamFreeze.Report;
+import org.driftpost.core.channel.contact.TeamFreeze.State;
+import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.FactLog;
+import org.driftpost.core.channel.fact.LogId;
+import org.driftpost.core.channel.fact.Position;
+import org.driftpost.core.channel.protocol.Arrival;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
+
+/**
+ * Freezes the roster of a team once a member knows that the creator's device is replaced, and tells
+ * the other members; see docs/protocol/groups.md. Every change only stages.
+ */
+final class TeamFreezes implements StateNotices.Source {
+  /** Bounds how far a report's wrong or false time can roll a roster back. */
+  private static final int MAX_REPORT_AGE_SECONDS = Device.SILENCE_SECONDS;
+
+  /** Bound what devices can add before any fact shows them to be members. */
+  private static final int MAX_UNKNOWN_TEAM_COUNT = 256;
+
+  private static final int MAX_UNKNOWN_SENDER_COUNT = 64;
+
+  private final ChannelStore store;
+  private final Identity identity;
+  private final NodeClock clock;
+  private final GroupStore groups;
+  private final FactStore facts;
+  private final DeviceRules rules;
+  private final Consumer<GroupRecord> marker;
+  private final Map<LogId, TeamFreeze> freezes = new TreeMap<>();
+
+  /** {@code marker} marks whatever depends on a group or on any of its facts. */
+  TeamFreezes(
+      ChannelStore store,
+      Identity identity,
+      NodeClock clock,
+      GroupStore groups,
+      FactStore facts,
+      DeviceRules rules,
+      Consumer<GroupRecord> marker) {
+    this.store = store;
+    this.identity = identity;
+    this.clock = clock;
+    this.groups = groups;
+    this.facts = facts;
+    this.rules = rules;
+    this.marker = marker;
+    store.forEach(
+        RecordType.TEAM_FREEZE,
+        (input, recordId) -> {
+          TeamFreeze freeze = TeamFreeze.decode(input);
+          freeze.recordId = recordId;
+          freezes.put(freeze.logId, freeze);
+          updateEffect(freeze, group -> {});
+        });
+  }
+
+  /** Follows new facts of the log, before anything reads them. */
+  void handleFacts(LogId logId) {
+    TeamFreeze freeze = freezes.get(logId);
+    if (freeze != null) {
+      updateEffect(freeze, marker);
+    }
+  }
+
+  /** Starts or withdraws this node's own report. */
+  void reconcileGroup(GroupRecord group) {
+    if (!canFreeze(group)) {
+      return;
+    }
+    Roster roster = Roster.of(group, rules);
+    TeamFreeze freeze = getFreeze(group.logId);
+    Report own = freeze.reportsBySender.get(rules.ownId());
+    long originId = findOriginId(roster.getCreatorId());
+    long version = Math.max(own == null ? 0 : own.version(), getFirstVersion()) + 1;
+    if (originId == 0 && own != null && own.state() != State.WITHDRAWN) {
+      store.requireSpace(0);
+      // The owner's answer to a report also covers the copies that other members have passed on.
+      decline(freeze, own.originId());
+      put(freeze, own.withState(State.WITHDRAWN, version));
+    } else if (originId != 0
+        && (own == null || own.state() == State.WITHDRAWN)
+        // A backup lacks facts that precede the report.
+        && !group.isCatchingUp()
+        && !roster.listOwnBinds().isEmpty()) {
+      store.requireSpace(0);
+      long position = roster.getHeadPosition(identity.getIncarnation());
+      put(
+          freeze,
+          new Report(
+              rules.ownId(), version, State.ACTIVE, originId, position, clock.getWallSeconds()));
+    }
+  }
+
+  private long getFirstVersion() {
+    return Position.pack(identity.getIncarnation(), 0);
+  }
+
+  /** An office's groups end by its revocation, and a list has no other writer. */
+  private boolean canFreeze(GroupRecord group) {
+    return !group.isList && !group.isManaged && group.logId.issuerId() != rules.ownId();
+  }
+
+  /** Returns the device that says that the creator's is replaced, or 0. A block stays private. */
+  private long findOriginId(long creatorId) {
+    ContactRecord creator = rules.findContact(creatorId);
+    if (creator != null && creator.deviceId != creatorId) {
+      return rules.ownId();
+    }
+    List<Fact> holds =
+        creator == null ? rules.facts().listRetirements(creatorId) : rules.listHolds(creator);
+    return holds.stream()
+        .filter(Fact::isRetire)
+        .mapToLong(retire -> retire.getLog().issuerId())
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Returns false unless a report has an effect on the group, which then ends. */
+  boolean tryDecline(long groupId) {
+    GroupRecord group = groups.find(groupId);
+    if (group == null
+        || group.freezeEffect.senderId() == 0
+        || Roster.of(group, rules).isOffered()) {
+      return false;
+    }
+    store.requireSpace(0);
+    TeamFreeze freeze = getFreeze(group.logId);
+    decline(freeze, 0);
+    save(freeze);
+    return true;
+  }
+
+  /** Declines the active reports that go back to {@code originId}, or all if it is 0. */
+  private static void decline(TeamFreeze freeze, long originId) {
+    freeze.reportsBySender.replaceAll(
+        (senderId, report) ->
+            report.state() == State.ACTIVE && (originId == 0 || report.originId() == originId)
+                ? report.withState(State.DECLINED, report.version())
+                : report);
+  }
+
+  /** Lets frozen teams reach a device that the owner has accepted. */
+  void trustDevice(long deviceId) {
+    for (TeamFreeze freeze : freezes.values()) {
+      GroupRecord group = groups.find(freeze.logId);
+      if (group != null && group.freezeEffect.heldDeviceIds().contains(deviceId)) {
+        freeze.acceptedDeviceIds.add(deviceId);
+        save(freeze);
+      }
+    }
+  }
+
+  @Override
+  public void collectNotices(Device device, List<byte[]> bodies) {
+    for (TeamFreeze freeze : freezes.values()) {
+      Report own = freeze.reportsBySender.get(rules.ownId());
+      GroupRecord group = own == null ? null : groups.find(freeze.logId);
+      if (own != null && group != null && isRecipient(Roster.of(group, rules), device.getId())) {
+        bodies.add(
+            Fields.encode(
+                output -> {
+                  output.put((byte) NoticeCodes.FREEZE).putLong(freeze.logId.id());
+                  own.encode(output.putLong(freeze.logId.issuerId()));
+                }));
+      }
+    }
+  }
+
+  private static boolean isRecipient(Roster roster, long deviceId) {
+    return deviceId != roster.getCreatorId()
+        && roster.findActiveMember(deviceId) != null
+        && roster.isTrusted(deviceId);
+  }
+
+  @Override
+  public boolean handlesCode(int code) {
+    return code == NoticeCodes.FREEZE;
+  }
+
+  @Override
+  public void applyNotice(Device device, byte[] body, Arrival arrival) {
+    ByteBuffer input = ByteBuffer.wrap(body, 1, body.length - 1);
+    long id = input.getLong();
+    TeamFreeze freeze = getFreeze(new LogId(input.getLong(), id));
+    Report stated = Report.decode(device.getId(), input);
+    Report previous = freeze.reportsBySender.get(device.getId());
+    if (previous == null ? canAdd(freeze, device.getId()) : previous.version() < stated.version()) {
+      put(
+          freeze,
+          new Report(
+              stated.senderId(),
+              stated.version(),
+              stated.state(),
+              stated.originId(),
+              Math.max(stated.position(), findLastPositionBefore(freeze.logId, stated.seconds())),
+              stated.seconds()));
+    }
+  }
+
+  /** A restored node can get the report before the team and its facts. */
+  private boolean canAdd(TeamFreeze freeze, long senderId) {
+    return !rules.facts().getLog(freeze.logId).listMembers(senderId).isEmpty()
+        || (freeze.reportsBySender.size() < MAX_UNKNOWN_SENDER_COUNT
+            && freezes.keySet().stream().filter(id -> groups.find(id) == null).count()
+                < MAX_UNKNOWN_TEAM_COUNT);
+  }
+
+  /** The reporter may lack a true fact. One that was here before the report stays in force. */
+  private long findLastPositionBefore(LogId logId, long reportSeconds) {
+    long nowSeconds = clock.getWallSeconds();
+    long limitSeconds =
+        Math.min(nowSeconds, Math.max(reportSeconds, nowSeconds - MAX_REPORT_AGE_SECONDS));
+    return rules.facts().getLog(logId).getFacts().stream()
+        .filter(fact -> facts.getArrivalSeconds(fact) < limitSeconds)
+        .mapToLong(Fact::getPosition)
+        .max()
+        .orElse(0);
+  }
+
+  private TeamFreeze getFreeze(LogId logId) {
+    TeamFreeze freeze = freezes.get(logId);
+    return freeze != null ? freeze : new TeamFreeze(logId);
+  }
+
+  private void put(TeamFreeze freeze, Report report) {
+    freeze.reportsBySender.put(report.senderId(), report);
+    save(freeze);
+  }
+
+  private void save(TeamFreeze freeze) {
+    freeze.recordId =
+        store.put(freeze.recordId, RecordType.TEAM_FREEZE, Fields.encode(freeze::encode), 0);
+    freezes.put(freeze.logId, freeze);
+    updateEffect(freeze, marker);
+    GroupRecord group = groups.find(freeze.logId);
+    if (group != null) {
+      // The report may be due to the members.
+      marker.accept(group);
+    }
+  }
+
+  private void updateEffect(TeamFreeze freeze, Consumer<GroupRecord> changeMarker) {
+    GroupRecord group = groups.find(freeze.logId);
+    if (group == null || !canFreeze(group)) {
+      return;
+    }
+    FactLog log = rules.facts().getLog(freeze.logId);
+    Effect effect = freeze.computeEffect(log.withVoidFacts(fact -> false));
+    if (!effect.equals(group.freezeEffect)) {
+      // A void fact names no device, so the dependents differ before and after.
+      changeMarker.accept(group);
+      group.freezeEffect = effect;
+      rules.facts().setVoidFacts(freeze.logId, effect.voidFacts()::contains);
+      changeMarker.accept(group);
+    }
+  }
+}
