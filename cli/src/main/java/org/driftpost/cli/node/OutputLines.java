@@ -164,6 +164,9 @@ final class OutputLines {
       case "unanswered" -> "no answer for a week";
       case "departed" ->
           reporter + " has removed this person from the staff; 'contact decline' keeps the contact";
+      case "roster_frozen" ->
+          reporter
+              + " says that the creator's phone is replaced, so its changes of members are ignored; if that is wrong, run 'contact decline'";
       case "office_revoked" -> "the operator has revoked the office";
       case "introducer_revoked" ->
           "its office is revoked, so messages wait for another office's card; compare the safety number before 'contact accept'";

@@ -263,7 +263,7 @@ class ReplacementReportTest extends GroupFixture {
     ben.getMessenger().setGroupMembers(groupId, List.of("alice", "cai", "dawa"));
     exchangeAll(2);
     acceptGroup(dawa);
-    // Alice has no report, and passes the new entry on.
+    // Alice has only cai's word, and passes the new entry on.
     alice.send("group", "from alice");
     exchangeAll(2 * RECEIPT_HOURS);
     cai.restart();
@@ -271,7 +271,7 @@ class ReplacementReportTest extends GroupFixture {
     long id = cai.send("group", "from cai");
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(dawa.receiveTexts()).containsExactly("from alice");
+    assertThat(dawa.receiveTexts()).isEmpty();
     assertThat(listStates(cai, id)).contains("alice DELIVERED", "dawa CANCELLED");
 
     cai.getMessenger().declineContact(cai.getContact("ben").id());
@@ -294,14 +294,14 @@ class ReplacementReportTest extends GroupFixture {
         .setGroupMembers(ben.getContact("group").id(), List.of("alice", "cai", "eli"));
     exchangeAll(2);
     acceptGroup(accomplice);
-    // Alice has no report, and passes the new entry on.
+    // Alice has only cai's word, and passes the new entry on.
     alice.send("group", "from alice");
     exchangeAll(RECEIPT_HOURS);
     cai.send("group", "from cai");
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(cai.getContact("eli").state()).isEqualTo(Contact.State.INTRODUCED);
-    assertThat(accomplice.receiveTexts()).containsExactly("from alice");
+    assertThat(accomplice.receiveTexts()).isEmpty();
   }
 
   @ParameterizedTest

@@ -145,7 +145,7 @@ class StolenDeviceTest extends GroupFixture {
     exchangeAll(2);
 
     assertThat(dawa.receiveTexts()).contains("waiting", "confidential");
-    assertThat(mallory.receiveTexts()).containsExactly("carries the new digest");
+    assertThat(mallory.receiveTexts()).isEmpty();
   }
 
   @Test

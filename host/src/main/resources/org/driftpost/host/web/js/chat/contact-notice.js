@@ -90,6 +90,7 @@ const BUTTON_FACTORIES = {
     createRemoveButton(contact),
     createDecisionButton('keep_contact', acceptContact, contact),
   ],
+  roster_frozen: (contact) => createDecisionButton('apply_roster', declineContact, contact),
   office_revoked: () => null,
   office_team: () => null,
   superseded: (contact) => createDecisionButton('take_back', acceptContact, contact),

@@ -78,7 +78,7 @@ export function hasEndedMembership({ group }) {
 
 /** Returns false while the contact needs a decision from the owner, and after a membership. */
 export function canWriteTo(contact) {
-  return ['invited', 'connecting', 'established', 'unanswered'].includes(getCondition(contact));
+  return ['invited', 'connecting', 'established', 'unanswered', 'roster_frozen'].includes(getCondition(contact));
 }
 
 /** Returns the key of the text that says what the queued `message` waits for. */
