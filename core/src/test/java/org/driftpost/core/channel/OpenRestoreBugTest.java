@@ -13,9 +13,9 @@ class OpenRestoreBugTest extends GroupFixture {
 
   @Test
   @ExpectedToFail(
-      value = "K59: only the lost disk had the block",
+      value = "K59: no other contact can keep a replica of the block",
       withExceptions = AssertionError.class)
-  void blockAfterTheBackupSurvivesARestore() {
+  void blockOfTheOnlyContactSurvivesARestore() {
     MemoryStorage backup = alice.storage.copy();
     alice.getMessenger().removeContact("ben");
     exchangeAll(RECEIPT_HOURS);
@@ -26,6 +26,23 @@ class OpenRestoreBugTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(describeInbox(alice)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K59: a restored node writes before a replica has answered",
+      withExceptions = AssertionError.class)
+  void firstMessageAfterARestoreDoesNotReachAReplacedDevice() {
+    addContact("cai");
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().replaceContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    restore(alice, backup);
+    alice.send("ben", "confidential");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).isEmpty();
   }
 
   @Test

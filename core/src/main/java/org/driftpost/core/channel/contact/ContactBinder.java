@@ -36,7 +36,8 @@ record ContactBinder(
     ContactStore contacts,
     FactStore facts,
     DeviceRules rules,
-    GroupSigner signer) {
+    GroupSigner signer,
+    DecisionLog decisions) {
   /** Bounds the record. A device beyond it is no longer known as replaced. */
   private static final int MAX_FORMER_DEVICES = 32;
 
@@ -271,6 +272,7 @@ record ContactBinder(
     if (contact.deviceId != deviceId) {
       contact.dismiss(rules.listHolds(contact));
       contact.dismiss(rules.listSuccessors(contact));
+      appendDecisions(contact, deviceId, origin);
       retireDevice(contact);
       contact.deviceId = deviceId;
       contact.formerDeviceIds.remove((Long) deviceId);
@@ -301,6 +303,16 @@ record ContactBinder(
     contact.introducerId = issuer == null ? 0 : issuer.id;
   }
 
+  /** An office repeats its own replacements after a restore. */
+  private void appendDecisions(ContactRecord contact, long nextDeviceId, @Nullable Fact origin) {
+    if (contact.deviceId != 0 && (origin == null || !rules.isOffice(origin.getLog().issuerId()))) {
+      decisions.append(Decision.Kind.REPLACE, contact, contact.deviceId);
+    }
+    if (contact.formerDeviceIds.contains(nextDeviceId)) {
+      decisions.append(Decision.Kind.REBIND, contact, nextDeviceId);
+    }
+  }
+
   /** The owner's own name for the same device says that both are one person, and one subject. */
   private void endBlock(ContactRecord blocked, ContactRecord invited) {
     blocked.unblockSerial = contacts.getBlockSerial() + 1;
@@ -308,6 +320,7 @@ record ContactBinder(
       invited.subjects.addAll(blocked.subjects);
       invited.blockIncarnation = blocked.blockIncarnation;
       blocked.subjects.clear();
+      decisions.append(Decision.Kind.UNBLOCK, blocked, blocked.deviceId);
     }
     contacts.save(blocked);
   }

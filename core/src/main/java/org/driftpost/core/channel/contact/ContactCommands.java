@@ -229,7 +229,14 @@ public record ContactCommands(
   public void removeContact(String name) {
     ContactRecord contact = contacts.get(name);
     if (!groupCommands.tryRemove(contact)) {
-      remove(contact);
+      block(contact);
+    }
+  }
+
+  private void block(ContactRecord contact) {
+    remove(contact);
+    if (contact.isBlocked() && contact.staffEntry == null) {
+      binder.decisions().append(Decision.Kind.BLOCK, contact, contact.deviceId);
     }
   }
 
@@ -264,6 +271,12 @@ public record ContactCommands(
     if (!rules.isBlockInForce(contact)) {
       throw Refusals.create("nothing_pending", contact, "is not blocked");
     }
+    long deviceId = contact.deviceId;
+    unblock(contact);
+    binder.decisions().append(Decision.Kind.UNBLOCK, contact, deviceId);
+  }
+
+  void unblock(ContactRecord contact) {
     invitations.requireHandshake();
     contact.name = contacts.selectUnusedName(contact.name.isEmpty() ? "contact" : contact.name);
     binder.unblock(contact);
@@ -291,9 +304,14 @@ public record ContactCommands(
     invitations.requireReplacement();
     // The owner knows better than whoever has named another device so far.
     contact.dismiss(rules.listSuccessors(contact));
+    long deviceId = contact.deviceId;
     binder.voidDevice(contact);
     contact.status = Status.ACCEPTED;
-    return binder.invite(contact);
+    String uri = binder.invite(contact);
+    if (deviceId != 0) {
+      binder.decisions().append(Decision.Kind.REPLACE, contact, deviceId);
+    }
+    return uri;
   }
 
   public void reportReplacement(long replacedId, long recipientId) {
@@ -454,7 +472,7 @@ public record ContactCommands(
     if (isHeldByRevocationOnly(contact) || rules.offices().isRevoked(contact.deviceId)) {
       throw createRevokedRefusal(contact);
     } else if (isUnknownClaimant(contact) && contact.staffEntry == null) {
-      remove(contact);
+      block(contact);
     } else if (contact.claimantId != 0) {
       // That device is another contact's or is blocked, or this is a worker, who needs a new card.
       binder.inviteAgain(contact);

@@ -26,6 +26,7 @@ record ContactReconciler(
     MemberContacts memberContacts,
     GroupReconciler groupReconciler,
     TeamFreezes freezes,
+    LostDecisions lostDecisions,
     Recipients recipients,
     LostContacts lostContacts,
     OfficeFollower follower,
@@ -63,6 +64,8 @@ record ContactReconciler(
       changes.markContact(contact.id);
     }
     rules.facts().listSubjects(rules.ownId(), contact.subjects).forEach(changedMembers::markMember);
+    lostDecisions.reconcileContact(contact);
+    binder.decisions().reconcileContact(contact);
     follower.reconcileContact(contact);
     staff.reconcileContact(contact);
     for (PendingInvitation invitation : binder.listInvitations(contact)) {

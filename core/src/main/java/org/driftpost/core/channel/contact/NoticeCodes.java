@@ -18,5 +18,10 @@ final class NoticeCodes {
   /** A member's report that the creator's device is replaced. */
   static final int FREEZE = 24;
 
+  /** A page of the sender's {@link DecisionLog}, and one of the recipient's. No ID follows. */
+  static final int PAGE = 25;
+
+  static final int RETURNED_PAGE = 26;
+
   private NoticeCodes() {}
 }
