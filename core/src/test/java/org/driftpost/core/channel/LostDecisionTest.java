@@ -49,9 +49,9 @@ class LostDecisionTest extends GroupFixture {
     alice.send("ben", "confidential");
     exchangeAll(RECEIPT_HOURS);
     assertThat(ben.receiveTexts()).isEmpty();
+    assertThat(alice.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
 
-    String invitation = alice.getMessenger().findInvitation(alice.getContact("ben").id());
-    newPhone.getMessenger().acceptInvitation("alice", invitation);
+    newPhone.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("ben"));
     exchangeAll(RECEIPT_HOURS);
     assertThat(newPhone.receiveTexts()).containsExactly("confidential");
   }

@@ -53,22 +53,29 @@ class ReplacedMemberTest extends GroupFixture {
     assertThat(cai.getMessenger().findContact("ben").problem()).isNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void untrustedCreatorsReplacementHoldsTheContactUntilTheDecline(boolean isStolen) {
+  @Test
+  void reportedCreatorsReplacementHasNoEffect() {
     createGroup(false, "ben", "cai", "eli");
-    if (isStolen) {
-      cai.getMessenger().replaceContact("alice");
-    } else {
-      cai.getMessenger().removeContact("alice");
-    }
+    cai.getMessenger().replaceContact("alice");
     TestEndpoint newPhone = replaceDevice("ben");
     propagateRoster();
     cai.send("ben", "private");
     exchangeAll(RECEIPT_HOURS);
-    assertThat(cai.getContact("ben").problem())
-        .isEqualTo(
-            isStolen ? Contact.Problem.REPLACEMENT_REPORTED : Contact.Problem.REPLACEMENT_OFFERED);
+
+    assertThat(cai.getContact("group").problem()).isEqualTo(Contact.Problem.ROSTER_FROZEN);
+    assertThat(ben.receiveTexts()).contains("private");
+    assertThat(newPhone.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void blockedCreatorsReplacementHoldsTheContactUntilTheDecline() {
+    createGroup(false, "ben", "cai", "eli");
+    cai.getMessenger().removeContact("alice");
+    TestEndpoint newPhone = replaceDevice("ben");
+    propagateRoster();
+    cai.send("ben", "private");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
     assertThat(ben.receiveTexts()).isEmpty();
 
     cai.getMessenger().declineContact(cai.getContact("ben").id());

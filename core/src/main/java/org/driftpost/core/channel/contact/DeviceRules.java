@@ -137,8 +137,14 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
   boolean isDisputed(ContactRecord contact) {
     return findOffer(contact) != null
         || listHolds(contact).stream()
+            .filter(hold -> !isLostDecision(hold))
             .anyMatch(
                 hold -> hold.getKind() == Fact.Kind.RETIRE || hold.getLog().issuerId() == ownId);
+  }
+
+  /** Returns whether {@link LostDecisions} has issued {@code retire}, in a log without a recipient. */
+  boolean isLostDecision(Fact retire) {
+    return retire.getLog().issuerId() == ownId && retire.getLog().id() == ownId;
   }
 
   /** Returns the accepted contact that has the device and is not held, or null. */

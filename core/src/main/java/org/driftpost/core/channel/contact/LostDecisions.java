@@ -1,6 +1,8 @@
 package org.driftpost.core.channel.contact;
 
-import org.driftpost.core.channel.device.Invitations;
+import java.util.List;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.FactIssuer;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 
@@ -8,7 +10,6 @@ import org.driftpost.core.channel.state.Identity;
 record LostDecisions(
     ChannelStore store,
     Identity identity,
-    Invitations invitations,
     ContactStore contacts,
     DeviceRules rules,
     ContactBinder binder,
@@ -37,7 +38,16 @@ record LostDecisions(
   private void apply(Decision decision, ContactRecord contact) {
     switch (decision.kind()) {
       case BLOCK -> block(contact, decision.deviceId());
-      case REPLACE -> replace(contact, decision.deviceId());
+      case REPLACE -> {
+        if (!contact.formerDeviceIds.contains(decision.deviceId())) {
+          hold(decision.deviceId());
+        }
+      }
+      case REBIND -> {
+        if (contact.deviceId == decision.deviceId()) {
+          releaseHolds(contact);
+        }
+      }
       case UNBLOCK -> {
         // The block has returned first, in an older page.
         if (rules.isBlockInForce(contact)
@@ -59,18 +69,20 @@ record LostDecisions(
     commands.remove(contact);
   }
 
-  private void replace(ContactRecord contact, long deviceId) {
-    if (contact.status != ContactRecord.Status.REMOVED
-        && (contact.deviceId == deviceId || contact.claimantId == deviceId)) {
-      invitations.requireHandshake();
-      contact.deviceId = deviceId;
-      // Unlike the owner's command, this dismisses no offer: the lost disk's Bind names the next one.
-      binder.retireDevice(contact);
-      if (!contact.isListed()) {
-        contact.name = contacts.selectUnusedName(contact.name);
-      }
-      contact.status = ContactRecord.Status.ACCEPTED;
-      binder.invite(contact);
-    }
+  /**
+   * Holds the device as a report does. The owner's command would also sign a Retire in each group,
+   * which conflicts with the lost disk's Bind of the next device.
+   */
+  private void hold(long deviceId) {
+    store.requireSpace(FactStore.RECORD_BYTES);
+    FactIssuer issuer = binder.signer().createIssuer(rules.ownId());
+    binder.facts().add(List.of(issuer.retire(deviceId, deviceId).copyAsReceived()));
+  }
+
+  private void releaseHolds(ContactRecord contact) {
+    List<Fact> holds = rules.listHolds(contact);
+    holds.removeIf(hold -> !rules.isLostDecision(hold));
+    contact.dismiss(holds);
+    contacts.save(contact);
   }
 }
