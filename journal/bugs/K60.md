@@ -1,18 +1,17 @@
 # K60: a creator's stolen phone can still change its teams
 
-**Found by.** the documents of 0.3.0, and the fault simulator.
+**Found by.** The documents of 0.3.0, and the fault simulator.
 
-**Symptom.** The thief adds a phone, a member without the report passes the entry on, and even a member with the report writes to that phone.
+**Symptom.** The thief adds a phone, to which each member without the report writes. Its removals apply at every member.
 
-**Cause.** The stolen phone has the creator's keys, so its entries are authentic.
+**Cause.** The stolen phone has the creator's keys, so its facts are authentic. Only members that were told of the theft one by one distrusted them, and only the additions.
 
-**Fix.** A member that knows the creator's phone as reported, replaced or blocked no longer connects to a device that the roster names: it stays `introduced`. A device that already is its
-contact, such as a former member, is marked when its entry arrives, and is `cancelled` in each message until the report is declined. Rejecting the entries was not chosen, because the rosters would
-then exchange inventories for ever. A creator that is told of a member's replacement excludes that phone ([K46](K46.md)).
+**First fix (0.4.0).** A member that knows the creator's phone as reported, replaced or blocked connects to no device that it adds. This entry then called the rest impossible, because a member without the report cannot tell the thief from the creator. That assumed that the report stays where it is.
 
-No more is possible. A member without the report sees nothing that the true creator could not have sent. A removal may be a true one from before the theft, and ignoring it would write to a removed member.
-Passing each report on to all members was rejected: one false report would then hold the creator for people who never heard from its author.
+**Fix.** Each member that knows tells the others, with the last position that precedes its report. Later removals and replacements are void, and later additions wait for an acceptance, in any order of arrival. [The design](../stolen-devices.md) has the options.
 
-**Cost.** After a creator's loss, a member whose true entry arrives late needs `contact accept`, or if it is a contact already, a new team.
+**Still open.** The thief can remove the only member that has reported it: to the others, that equals a member who prevents its own removal by a false report. Changes from before anyone knew of the theft stay, and so does what a member sends before the report reaches it.
 
-**Test.** `ReplacementReportTest`. `StolenDeviceTest.thiefsAdditionGetsNothingFromAMemberWithoutTheReport` and `memberThatKnowsOfTheTheftIgnoresTheThiefsRemoval` are expected to fail.
+**Cost.** One notice of about 35 bytes from each member that knows to each other member. A true removal that is still in transit when the creator's phone is replaced is void where it arrives later, and so are the changes after a false report; the team then shows `roster_frozen`, which the owner can decline. The creator's own phone is not told.
+
+**Test.** `TeamFreezeTest`, and two tests of `StolenDeviceTest` that were expected to fail. Three tests had expected the leak at a member without the report, and one that the thief's Retire holds a member. `TeamFreezeTest.thiefCannotRemoveTheOnlyReporter` is expected to fail.

@@ -167,10 +167,31 @@ final class Owners {
       return;
     }
     context.recordEvent(Statistic.BLOCKED_CONTACTS, "%s blocks %s", phone, other);
+    recordBlock(
+        phone, other, () -> phone.change(messenger -> messenger.removeContact(contact.name())));
+  }
+
+  /** From its return on, a block that a restore had lost is checked as any other. */
+  void recordReturnedBlocks() {
+    for (Phone phone : phones) {
+      for (Phone other : phone.formerlyBlocked) {
+        if (!phone.blockedOwners.contains(other.owner)
+            && phone.getMessenger().listBlockedContacts().stream()
+                .anyMatch(contact -> Phone.getBaseName(contact.name()).equals(other.owner))
+            && phone.findConnected(other) == null) {
+          context.log("%s has its block of %s again", phone, other);
+          recordBlock(phone, other, () -> {});
+        }
+      }
+    }
+  }
+
+  private void recordBlock(Phone phone, Phone other, Runnable command) {
     cutOff(phone, other);
     phone.blockedOwners.add(other.owner);
+    phone.formerlyBlocked.add(other);
     listCreatedGroups(phone).forEach(group -> recordChange(group, phone, other.owner, false));
-    phone.change(messenger -> messenger.removeContact(contact.name()));
+    command.run();
     listPosts(post -> post.author == phone)
         .forEach(post -> post.requiredReaders.remove(other.owner));
     if (phone == phones.get(0) || other == phones.get(0)) {

@@ -40,6 +40,9 @@ final class Phone implements Device.Observer {
   /** The workers whom it has blocked. No group connects it to their next device either. */
   final Set<String> blockedOwners = new HashSet<>();
 
+  /** The devices that any of its disks has blocked, so that a replica may return the block. */
+  final Set<Phone> formerlyBlocked = new LinkedHashSet<>();
+
   /** The next devices of those workers that were introduced to it, and must stay unconnected. */
   final Set<Phone> blockedSuccessors = new LinkedHashSet<>();
 

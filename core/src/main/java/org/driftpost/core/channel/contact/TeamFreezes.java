@@ -22,7 +22,7 @@ import org.driftpost.core.time.NodeClock;
 
 /**
  * Freezes the roster of a team once a member knows that the creator's device is replaced, and tells
- * the other members; see docs/protocol/groups.md. Every change only stages.
+ * the other members; see docs/protocol/stolen-devices.md. Every change only stages.
  */
 final class TeamFreezes implements StateNotices.Source {
   /** Bounds how far a report's wrong or false time can roll a roster back. */
