@@ -257,7 +257,11 @@ class ContactConvergenceTest extends GroupFixture {
     for (Contact listed : device.getMessenger().listContacts()) {
       Contact contact = device.getMessenger().findContact(listed.id());
       if (contact != null && needsDecision(contact)) {
-        decideContact(device, contact, contact.problem() != Problem.REPLACEMENT_REPORTED && contact.problem() != Problem.ROSTER_FROZEN);
+        decideContact(
+            device,
+            contact,
+            contact.problem() != Problem.REPLACEMENT_REPORTED
+                && contact.problem() != Problem.ROSTER_FROZEN);
         checkInvariants();
       }
     }

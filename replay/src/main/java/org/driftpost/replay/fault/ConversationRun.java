@@ -219,7 +219,7 @@ final class ConversationRun {
     checkReconciliation();
     checkAlarms();
     checker.checkChangedPhones();
-owners.recordReturnedBlocks();
+    owners.recordReturnedBlocks();
     // Some faults need an action to have taken effect everywhere before the next one.
     if (context.drawChance(draw < 66 ? 0.01 : isDense ? 0.07 : 0.12)) {
       converge(Integer.MAX_VALUE);
@@ -514,7 +514,7 @@ owners.recordReturnedBlocks();
         LinkGroup.runEncounter(first, second, conditions, link);
       }
       checker.checkChangedPhones();
-owners.recordReturnedBlocks();
+      owners.recordReturnedBlocks();
     }
   }
 

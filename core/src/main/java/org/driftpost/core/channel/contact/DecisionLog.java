@@ -21,7 +21,8 @@ import org.driftpost.core.time.NodeClock;
 
 /**
  * Replicates the owner's blocks and replacements, encrypted, to a few contacts, whose {@link
- * DecisionReplicas} return them after a restore; see docs/protocol/stolen-devices.md. It only stages.
+ * DecisionReplicas} return them after a restore; see docs/protocol/stolen-devices.md. It only
+ * stages.
  */
 final class DecisionLog implements StateNotices.Source {
   /** Each costs one notice for each decision. */

@@ -142,7 +142,9 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
                 hold -> hold.getKind() == Fact.Kind.RETIRE || hold.getLog().issuerId() == ownId);
   }
 
-  /** Returns whether {@link LostDecisions} has issued {@code retire}, in a log without a recipient. */
+  /**
+   * Returns whether {@link LostDecisions} has issued {@code retire}, in a log without a recipient.
+   */
   boolean isLostDecision(Fact retire) {
     return retire.getLog().issuerId() == ownId && retire.getLog().id() == ownId;
   }

@@ -6,7 +6,9 @@ import org.driftpost.core.channel.fact.FactIssuer;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
 
-/** Repeats the blocks and replacements that a restore has lost, once a replica has returned them. */
+/**
+ * Repeats the blocks and replacements that a restore has lost, once a replica has returned them.
+ */
 record LostDecisions(
     ChannelStore store,
     Identity identity,

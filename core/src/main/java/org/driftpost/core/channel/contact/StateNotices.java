@@ -22,7 +22,9 @@ import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each notice of its sources to every incarnation of a device, until that acknowledges it. */
+/**
+ * Sends each notice of its sources to every incarnation of a device, until that acknowledges it.
+ */
 final class StateNotices implements Traffic {
   /** State that other devices must have a copy of. */
   interface Source {

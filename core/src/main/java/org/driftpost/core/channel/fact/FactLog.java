@@ -10,8 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.driftpost.core.channel.fact.Fact.Kind;
 import java.util.function.Predicate;
+import org.driftpost.core.channel.fact.Fact.Kind;
 import org.jspecify.annotations.Nullable;
 
 /** The known facts of one log. Immutable, and independent of the order of their arrival. */
