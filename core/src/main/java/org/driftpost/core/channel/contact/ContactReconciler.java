@@ -25,6 +25,8 @@ record ContactReconciler(
     FactReceiver receiver,
     MemberContacts memberContacts,
     GroupReconciler groupReconciler,
+    TeamFreezes freezes,
+    LostDecisions lostDecisions,
     Recipients recipients,
     LostContacts lostContacts,
     OfficeFollower follower,
@@ -62,6 +64,8 @@ record ContactReconciler(
       changes.markContact(contact.id);
     }
     rules.facts().listSubjects(rules.ownId(), contact.subjects).forEach(changedMembers::markMember);
+    lostDecisions.reconcileContact(contact);
+    binder.decisions().reconcileContact(contact);
     follower.reconcileContact(contact);
     staff.reconcileContact(contact);
     for (PendingInvitation invitation : binder.listInvitations(contact)) {
@@ -93,6 +97,7 @@ record ContactReconciler(
   public void reconcileGroup(long groupId) {
     GroupRecord group = groups.find(groupId);
     if (group != null) {
+      freezes.reconcileGroup(group);
       receiver.releaseEarlyNotices(group);
       follower.reconcileGroup(group);
       staff.reconcileGroup(group);
