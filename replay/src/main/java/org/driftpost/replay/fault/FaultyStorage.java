@@ -13,13 +13,17 @@ import org.driftpost.core.platform.Storage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A disk that keeps only what {@link Storage} guarantees. Any modifying call can crash or fail.
- * Power loss drops, tears and reorders unsynced writes, truncations, creations and deletions.
+ * A disk that keeps only what {@link Storage} guarantees. Any modifying call can crash or fail, and
+ * a read of the log can fail. Power loss drops, tears and reorders unsynced writes, truncations,
+ * creations and deletions.
  */
 final class FaultyStorage implements Storage {
   enum Fault {
     CRASH,
-    IO_ERROR
+    IO_ERROR,
+
+    /** Fails one read of the log, and counts only those. */
+    READ_ERROR
   }
 
   /** Each starts the names of one of the log's two parities. */
@@ -175,6 +179,12 @@ final class FaultyStorage implements Storage {
   @Override
   public void read(String name, long position, byte[] target, int offset, int length)
       throws IOException {
+    if (scheduledFault == Fault.READ_ERROR
+        && !name.startsWith(SharedStorage.CACHE_PREFIX)
+        && remainingOperationCount-- == 0) {
+      cancelFault();
+      raiseFault(Fault.IO_ERROR, Statistic.FAILED_READS);
+    }
     byte[] bytes = getFile(name).cached;
     if (position + length > bytes.length) {
       throw new EOFException(name + " ends at " + bytes.length + ", before " + (position + length));
@@ -220,7 +230,11 @@ final class FaultyStorage implements Storage {
   }
 
   private @Nullable Fault pollFault() {
-    return scheduledFault != null && remainingOperationCount-- == 0 ? cancelFault() : null;
+    return scheduledFault != null
+            && scheduledFault != Fault.READ_ERROR
+            && remainingOperationCount-- == 0
+        ? cancelFault()
+        : null;
   }
 
   private void raiseFault(@Nullable Fault fault, Statistic errorStatistic) throws IOException {
