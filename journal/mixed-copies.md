@@ -26,7 +26,7 @@ before it deleted the old one, which a crash could turn into two histories. It n
 A retired segment that a crash left, and whose end marker was then damaged, would look like an earlier head, so only an undamaged head causes a refusal there.
 
 **Cost.** A backup directory that is written repeatedly without `--delete` usually needs one `store select`. An interrupted copy of another
-history can still join two histories to a state that counts as whole; it is refused, but the list cannot mark it.
+history needs a [fingerprint](bugs/KB2.md) to show as incomplete.
 `.history` is gone, and with it one write for each commit.
 
 **Test.** `OverwrittenStoreTest`: each directory opens with the last copy, or is refused unchanged and offers that copy as whole.

@@ -17,7 +17,7 @@ final class Compactor {
   static final int PROBES_PER_SEGMENT = 8;
 
   /** More than the markers and retire entries that a compacted segment still has, in bytes. */
-  private static final int SEGMENT_OVERHEAD_BYTES = 128;
+  private static final int SEGMENT_OVERHEAD_BYTES = 160;
 
   private final SpaceBudget budget;
   private final SegmentTable segments;
@@ -247,7 +247,7 @@ final class Compactor {
     byte[] bytes = segments.readSegment(segment, new byte[segment.sizeBytes]);
     copyEntries(segment, bytes, isOldest);
     writer.writeRetire(findGap(segment.sequence, segment));
-    writer.endCommit(1, entryLost);
+    writer.endCommit(segment, entryLost);
     segments.parity.deleteSegment(segment, bytes);
   }
 

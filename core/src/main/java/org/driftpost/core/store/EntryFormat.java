@@ -38,6 +38,9 @@ final class EntryFormat {
   /** A padding entry of this length holds the second checksum of the entries since a marker. */
   static final int DIGEST_BYTES = PADDING_OVERHEAD_BYTES + CHECKSUM_BYTES;
 
+  /** A padding entry of this length holds the XOR of the CRC-32 of each earlier segment in use. */
+  static final int FINGERPRINT_BYTES = DIGEST_BYTES + 1;
+
   static final int RETIRE_BYTES = TAG_BYTES + Long.BYTES + CHECKSUM_BYTES;
   static final int MARKER_BYTES = TAG_BYTES + LENGTH_BYTES + 2 * COUNT_BYTES + CHECKSUM_BYTES;
 

@@ -195,6 +195,14 @@ final class EntryScanner {
     return readField(TAG_BYTES + EntryFormat.ID_BYTES, Long.BYTES);
   }
 
+  boolean isFingerprint() {
+    return getKind() == EntryFormat.PADDING && end - start == EntryFormat.FINGERPRINT_BYTES;
+  }
+
+  int getFingerprint() {
+    return (int) readField(TAG_BYTES + LENGTH_BYTES + 1, EntryFormat.CHECKSUM_BYTES);
+  }
+
   RetiredRange getRetiredRange() {
     return RetiredRange.decode(readField(TAG_BYTES, Long.BYTES), isFlagged());
   }

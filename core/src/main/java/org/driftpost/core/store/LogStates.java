@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.zip.CRC32;
 import org.driftpost.core.model.MixedStoreException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StoreState;
 import org.driftpost.core.platform.Storage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states of a log after a file copy has written one over another. Such a copy deletes no file:
@@ -26,6 +28,10 @@ public final class LogStates {
     /** The segment count in the last commit marker, or 0 without one. */
     int segmentCount;
 
+    /** The last committed one, or null if an earlier release wrote the segment. */
+    @Nullable Integer fingerprint;
+
+    int checksum;
     boolean hasEndMarker;
     boolean damaged;
 
@@ -124,7 +130,21 @@ public final class LogStates {
       }
     }
     return new State(
-        members, complete && members.size() == head.segmentCount && hasNoGap(members, retired));
+        members,
+        complete
+            && members.size() == head.segmentCount
+            && hasNoGap(members, retired)
+            && isOneHistory(members));
+  }
+
+  /** An interrupted copy can leave segments of two histories, with names that fit together. */
+  private static boolean isOneHistory(List<Summary> members) {
+    Integer expected = members.get(0).fingerprint;
+    if (expected == null || members.stream().anyMatch(member -> member.damaged)) {
+      return true;
+    }
+    return members.stream().skip(1).mapToInt(member -> member.checksum).reduce(0, (a, b) -> a ^ b)
+        == expected;
   }
 
   /** Returns whether each sequence up to the head's is a member's or retired. */
@@ -146,17 +166,25 @@ public final class LogStates {
   private static Summary summarizeSegment(Segment segment, byte[] bytes) {
     Summary summary = new Summary(segment);
     EntryScanner scanner = new EntryScanner(segment, bytes, segment.sizeBytes);
+    Integer fingerprint = null;
     while (scanner.moveToNext()) {
+      if (scanner.isFingerprint()) {
+        fingerprint = scanner.getFingerprint();
+      }
       switch (scanner.getKind()) {
         case EntryFormat.RETIRE -> summary.retiredRanges.add(scanner.getRetiredRange());
         case EntryFormat.END -> summary.hasEndMarker = true;
         case EntryFormat.COMMIT -> {
           summary.segmentCount = scanner.getSegmentCount();
+          summary.fingerprint = fingerprint;
           summary.committedRangeCount = summary.retiredRanges.size();
         }
         default -> {}
       }
     }
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes, 0, segment.sizeBytes);
+    summary.checksum = (int) checksum.getValue();
     summary.damaged = scanner.getDamagedRegionCount() > 0;
     return summary;
   }

@@ -162,10 +162,13 @@ final class LogWriter {
     headNameSynced = false;
   }
 
-  /** Makes the commit durable. {@code retiredCount} segments are about to be deleted. */
-  void endCommit(int retiredCount, boolean rollbackPending) throws IOException {
+  /** Makes the commit durable. A {@code retired} segment is about to be deleted. */
+  void endCommit(@Nullable Segment retired, boolean rollbackPending) throws IOException {
     int tag = EntryFormat.COMMIT | (rollbackPending ? EntryFormat.FLAG : 0);
-    int segmentCount = segments.getAll().size() - retiredCount;
+    int segmentCount = segments.getAll().size() - (retired == null ? 0 : 1);
+    if (retired != null || head != rollbackSegment) {
+      writeFingerprint(retired);
+    }
     writeMarker(tag, segmentCount);
     flushBuffer();
     syncHead();
@@ -203,6 +206,17 @@ final class LogWriter {
       bufferedBytes = 0;
       segments.discardTail(head, syncedBytes);
     }
+  }
+
+  private void writeFingerprint(@Nullable Segment retired) {
+    long fingerprint = 0;
+    for (Segment segment : segments.getAll()) {
+      fingerprint ^= segment == head || segment == retired ? 0 : segment.checksum.getValue();
+    }
+    beginEntry(EntryFormat.PADDING, EntryFormat.FINGERPRINT_BYTES);
+    writeField(LENGTH_BYTES, EntryFormat.FINGERPRINT_BYTES);
+    writeField(1 + EntryFormat.CHECKSUM_BYTES, fingerprint);
+    endEntry();
   }
 
   private void writeBodyEntry(int kind, int id, byte[] body, int offset) {
@@ -305,6 +319,7 @@ final class LogWriter {
     } catch (IOException e) {
       retryAppend(e);
     }
+    head.checksum.update(buffer, 0, bufferedBytes);
     segments.parity.addBytes(head, head.sizeBytes, buffer, bufferedBytes);
     if (needsJournal && purpose != Purpose.COMPACTION) {
       addToJournal();

@@ -239,6 +239,7 @@ final class Recovery {
         previousPutId = kind == EntryFormat.PUT ? scanner.getId() : -1;
       }
     }
+    segment.checksum.update(buffer, 0, segment.sizeBytes);
     segments.parity.addBytes(segment, 0, buffer, segment.sizeBytes);
     int regionCount =
         Math.max(scanner.getDamagedRegionCount(), complete ? 0 : 1)

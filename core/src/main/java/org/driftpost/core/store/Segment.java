@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32;
 import org.driftpost.core.model.StorageException;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ final class Segment {
 
   /** Bytes of state and removal entries, which compaction may have to carry forward. */
   int updateBytes;
+
+  /** Of all its bytes. Two histories of a store use the same names, but differ in this. */
+  final CRC32 checksum = new CRC32();
 
   int protectedEntryCount;
   boolean hasDeadSecrets;

@@ -101,7 +101,7 @@ final class SegmentLog {
       Purpose alarmPurpose = compactor.isDiskFull() ? Purpose.ALARM_ON_FULL_DISK : Purpose.ALARM;
       writer.beginCommit(entryBytes, changes.hasAlarm ? alarmPurpose : Purpose.CHANGES);
       changes.writeTo(writer);
-      writer.endCommit(0, false);
+      writer.endCommit(null, false);
     } catch (IOException e) {
       throw recordFailure(e);
     }
@@ -116,7 +116,7 @@ final class SegmentLog {
       compactor.makeSpace(LogWriter.TRAILER_BYTES, 0);
       writer.beginCommit(0, Purpose.CHANGES);
       writer.startSegment(capacityBytes);
-      writer.endCommit(0, rollbackPossible);
+      writer.endCommit(null, rollbackPossible);
     } catch (IOException e) {
       throw recordFailure(e);
     }

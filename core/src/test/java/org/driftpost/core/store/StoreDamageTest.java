@@ -59,6 +59,8 @@ class StoreDamageTest {
       store.commit();
       oldCopy = index == recordCount ? storage.copy() : oldCopy;
     }
+    // Compaction by itself may leave one of the old copy's segments.
+    store.eraseDeadRecords();
     for (String name : oldCopy.listFiles()) {
       byte[] content = new byte[(int) oldCopy.getSize(name)];
       oldCopy.read(name, 0, content, 0, content.length);
