@@ -91,9 +91,6 @@ class OpenContactBugTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "GR183: the Bind that the introducer's restore has lost remains a head",
-      withExceptions = AssertionError.class)
   void replacementIsOfferedAfterARestoreHasLostTheFirstIntroduction() {
     introduceReplacementAfterRestore();
 
