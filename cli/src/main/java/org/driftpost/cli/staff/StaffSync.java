@@ -198,15 +198,13 @@ final class StaffSync implements Callable<Integer> {
   /** Departures come first, so that a kill leaves nobody with access for longer than needed. */
   private void applyPlan(StaffPlan plan) {
     executeInBatches(Route.REMOVE_STAFF, "ids", plan.departed(), entry -> new TextNode(entry.id()));
+    executeInBatches(Route.PUT_STAFF, "renames", plan.renames(), StaffHandlers::toJson);
     executeInBatches(Route.PUT_STAFF, "rows", plan.listEntriesToPut(), StaffHandlers::toJson);
     node.execute(Route.FINISH_STAFF_SYNC);
   }
 
-  private void executeInBatches(
-      Route route,
-      String parameter,
-      List<StaffEntry> entries,
-      Function<StaffEntry, JsonNode> encoder) {
+  private <T> void executeInBatches(
+      Route route, String parameter, List<T> entries, Function<T, JsonNode> encoder) {
     for (int start = 0; start < entries.size(); start += StaffHandlers.MAX_ROW_COUNT) {
       ObjectNode request = createObject();
       entries.subList(start, Math.min(start + StaffHandlers.MAX_ROW_COUNT, entries.size())).stream()

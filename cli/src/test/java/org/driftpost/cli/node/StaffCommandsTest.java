@@ -223,6 +223,19 @@ class StaffCommandsTest {
   }
 
   @Test
+  void listWhoseRowsTakeSeveralRequestsIsRenamed() throws IOException {
+    String sheet =
+        IntStream.range(0, 300)
+            .mapToObj(row -> row + ",W" + row + ",Ridge,Everyon\n")
+            .collect(Collectors.joining("", "id,name,village,lists\n", ""));
+    office.run("staff", "sync", writeSheet(sheet));
+
+    office.run("staff", "sync", writeSheet(sheet.replace("Everyon", "Everyone")));
+
+    assertThat(office.listField("name", "contact", "list")).contains("Everyone").hasSize(301);
+  }
+
+  @Test
   void eachCardIsOnOnePageAndAMissingPageIsWrittenAgain() throws IOException {
     sync(HEADER + ROWS);
     String firstCard = readCard("007");

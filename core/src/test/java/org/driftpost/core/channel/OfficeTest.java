@@ -334,13 +334,60 @@ class OfficeTest extends OfficeFixture {
     TestEndpoint.exchangeDirectly(north, asha);
     putRows(north, createRow("Bina", "", ""));
     putRows(north, createRow("Bina", "Red", ""));
-    meetAll();
+    // Asha stays in the full team, and so also gets its log.
+    settle();
 
     asha.send("Red (2)", "text");
     meetAll();
 
     assertThat(describeInbox(bina)).containsExactly("Red (2): text");
+    exchangeAll(1 + Messenger.MAX_TTL_SECONDS / HOUR_SECONDS, asha, bina);
     assertThat(north.getContact("Red (1)").group().memberIds()).isEmpty();
+  }
+
+  @Test
+  void teamThatReplacementsHaveFilledGetsASuccessorAndKeepsItsPendingMessages() {
+    TestEndpoint asha = hire("Asha", "Red", "");
+    TestEndpoint bina = hire("Bina", "Red", "");
+    TestEndpoint chet = hire("Chet", "Red", "");
+    settle();
+    asha.send("Red", "pending");
+    // Each round adds two facts. A team takes nobody after 768, and binds no phone after 896.
+    List<String> names = IntStream.range(0, 38).mapToObj(index -> "W" + index).toList();
+    for (String name : names) {
+      TestEndpoint.exchangeDirectly(north, hire(name, "", ""));
+      endpoints.remove(endpoints.size() - 1);
+    }
+    for (int round = 0; round < 20; round++) {
+      String team = round % 2 == 0 ? "Red" : "";
+      putRows(
+          north, names.stream().map(name -> createRow(name, team, "")).toArray(StaffEntry[]::new));
+    }
+    for (int round = 0; round < 68; round++) {
+      north.getMessenger().replaceContact("Chet");
+      clock.advanceSeconds(1);
+      TestEndpoint.exchangeDirectly(north, scanCard(chet, north, "chet"));
+    }
+    settle(bina);
+    settle();
+
+    assertThatThrownBy(() -> asha.send("Red", "text")).hasMessageContaining("next part");
+    asha.send("Red (2)", "text");
+    meetAll();
+    assertThat(bina.receiveTexts()).containsExactlyInAnyOrder("pending", "text");
+    assertThat(chet.receiveTexts()).contains("text");
+  }
+
+  @Test
+  void officesOwnLabelsReachNoWorker() {
+    putRows(north, createRow("Asha", "Red", ""));
+    north.getMessenger().renameContact(north.getContact("Asha").id(), "Asha (suspect)");
+    north.getMessenger().renameContact(north.getContact("Red").id(), "Red (slow)");
+    scanCard(createPhone(), north, "asha");
+    TestEndpoint bina = hire("Bina", "Red", "");
+    settle();
+
+    assertThat(describeContacts(bina)).containsExactly("All", "Asha", "North", "Red");
   }
 
   @Test

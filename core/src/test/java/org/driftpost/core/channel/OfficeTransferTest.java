@@ -9,8 +9,6 @@ import org.junit.jupiter.api.Test;
 
 /** Asha and Bina start as teammates at North, and get rows at South. */
 class OfficeTransferTest extends OfficeFixture {
-  private static final int WEEK_HOURS = 7 * 24;
-
   private TestEndpoint asha;
   private TestEndpoint bina;
 
@@ -51,13 +49,13 @@ class OfficeTransferTest extends OfficeFixture {
   }
 
   @Test
-  void departureFromTheFirstOfficeHoldsNothingWhileTheSecondIsOutOfRange() {
+  void departureFromTheFirstOfficeEndsOnceTheSecondAnswers() {
     addBothAtSouth();
 
     removeRow(north, "bina");
-    settle(south);
+    settle();
     asha.send("Bina", "text");
-    settle(south);
+    settle();
 
     assertThat(describeInbox(bina)).containsExactly("Asha: text");
   }
@@ -77,12 +75,11 @@ class OfficeTransferTest extends OfficeFixture {
   }
 
   @Test
-  void laterBindOfAnOfficeThatNoLongerAnswersOverridesADepartureForAWeek() {
+  void laterBindOfAnOfficeThatBothHaveLeftDoesNotOverrideADeparture() {
     addBothAtSouth();
     removeBoth(south);
 
     removeRow(north, "bina");
-    exchangeAll(WEEK_HOURS + 24);
     settle();
 
     assertThat(asha.getContact("Bina").problem()).isEqualTo(Contact.Problem.DEPARTED);

@@ -25,8 +25,7 @@ class TwoOfficeConvergenceTest extends OfficeFixture {
   private static final List<String> WORKER_IDS = List.of("w0", "w1", "w2", "w3");
   private static final int STEP_COUNT = 24;
 
-  /** Exceeds the week for which an unanswered office's later Bind overrides a departure. */
-  private static final int FINAL_HOURS = 8 * 24;
+  private static final int FINAL_HOURS = 2 * 24;
 
   /** {@code office} has retired {@code retired} while {@code teammate} had a row there. */
   private record Retirement(TestEndpoint office, TestEndpoint retired, TestEndpoint teammate) {}

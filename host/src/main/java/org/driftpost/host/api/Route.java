@@ -35,7 +35,7 @@ public enum Route {
   INSPECT_CARD(PAGE, "POST /v1/cards/inspect", "uri"),
   GET_OFFICE(PAGE, "GET /v1/office", ""),
   LIST_STAFF(OWNER, "GET /v1/staff", ""),
-  PUT_STAFF(OWNER, "PUT /v1/staff", "rows"),
+  PUT_STAFF(OWNER, "PUT /v1/staff", "rows renames"),
   REMOVE_STAFF(OWNER, "POST /v1/staff/remove", "ids"),
   FINISH_STAFF_SYNC(OWNER, "POST /v1/staff/finish-sync", ""),
   LIST_STAFF_DEVICES(OWNER, "GET /v1/staff/devices", ""),

@@ -9,6 +9,7 @@ import org.bouncycastle.util.encoders.Hex;
 import org.driftpost.core.channel.api.Card;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.GroupRename;
 import org.driftpost.core.channel.api.KeyGrants.SealedGrant;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.Office;
@@ -46,6 +47,20 @@ public record StaffHandlers(Messenger messenger, Parameters parameters) {
         fields.has("team") ? fields.getText("team") : "",
         fields.has("supervisor") ? fields.getText("supervisor") : "",
         fields.has("lists") ? fields.getTexts("lists") : List.of());
+  }
+
+  public static ObjectNode toJson(GroupRename rename) {
+    return Json.createObject()
+        .put("is_list", rename.isList())
+        .put("old_name", rename.oldName())
+        .put("new_name", rename.newName());
+  }
+
+  private static GroupRename toRename(ObjectNode rename) {
+    Parameters.checkNames(List.of("is_list", "old_name", "new_name"), rename);
+    Parameters fields = new Parameters(rename);
+    return new GroupRename(
+        fields.getFlag("is_list"), fields.getText("old_name"), fields.getText("new_name"));
   }
 
   /** Returns the worker that the parameter {@code staff_id} selects. */
@@ -125,6 +140,14 @@ public record StaffHandlers(Messenger messenger, Parameters parameters) {
   }
 
   JsonNode putStaff() {
+    // A refusal of the rows must not leave a group renamed.
+    parameters.checkExclusive("renames", "rows");
+    if (parameters.has("renames")) {
+      List<GroupRename> renames = new ArrayList<>();
+      parameters.getObjects("renames", MAX_ROW_COUNT).forEach(each -> renames.add(toRename(each)));
+      messenger.getOffice().renameGroups(renames);
+      return Json.createObject();
+    }
     List<StaffEntry> entries = new ArrayList<>();
     for (ObjectNode row : parameters.getObjects("rows", MAX_ROW_COUNT)) {
       // A misspelled field would take the worker out of a group.

@@ -10,9 +10,7 @@ import org.driftpost.core.channel.fact.Binding;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
-import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.time.NodeClock;
 
 /**
  * Waives a colleague's departure from one office while another office has that device on its staff.
@@ -21,8 +19,7 @@ import org.driftpost.core.time.NodeClock;
  */
 record DepartureWaivers(
     ChannelStore store,
-    Changes changes,
-    NodeClock clock,
+    FactStore facts,
     Devices devices,
     PeerLogStore peers,
     DeviceRules rules,
@@ -34,7 +31,7 @@ record DepartureWaivers(
     for (long deviceId : rules.facts().listRelatedDevices(contact.deviceId)) {
       for (Fact retire : rules.facts().listRetirements(deviceId)) {
         Long waiverId = Binding.getWaiverId(retire);
-        if (!rules.isDeparture(retire) || !isOnOtherStaff(contact, retire)) {
+        if (!rules.isDeparture(retire) || !isOnOtherStaff(retire)) {
           dismissedIds.remove(waiverId);
         } else if (!dismissedIds.contains(waiverId)) {
           dismissedIds.add(waiverId);
@@ -49,7 +46,7 @@ record DepartureWaivers(
     }
   }
 
-  private boolean isOnOtherStaff(ContactRecord contact, Fact departure) {
+  private boolean isOnOtherStaff(Fact departure) {
     Set<Long> officeIds = new TreeSet<>();
     for (Member member : rules.facts().listMembers(departure.getDeviceId())) {
       if (member.isActiveOn(departure.getDeviceId())) {
@@ -59,47 +56,27 @@ record DepartureWaivers(
     for (Fact retire : rules.facts().listRetirements(departure.getDeviceId())) {
       officeIds.remove(retire.getLog().issuerId());
     }
-    long formerBindSeconds = getLatestBindSeconds(departure.getLog().issuerId(), departure);
     boolean isOnStaff = false;
     for (long officeId : officeIds) {
       Device office = rules.isOffice(officeId) ? devices.find(officeId) : null;
-      if (office == null) {
-        continue;
-      }
-      if (probeOffice(office, departure)) {
-        isOnStaff = true;
-      } else if (getLatestBindSeconds(officeId, departure) > formerBindSeconds
-          && !office.isSilent(clock.getNowSeconds())) {
-        // After the usual transfer, colleagues must not be cut off for the probe's round trip.
-        isOnStaff = true;
-        long sentSeconds = office.getSendingChannel().getUnansweredSinceSeconds();
-        changes.markContactAt(
-            contact.id,
-            (sentSeconds == 0 ? clock.getNowSeconds() : sentSeconds) + Device.SILENCE_SECONDS);
-      }
+      isOnStaff |= office != null && probeOffice(office, departure);
     }
     return isOnStaff;
   }
 
-  /** Returns when the issuer has last bound the device of {@code departure}, or 0. */
-  private long getLatestBindSeconds(long issuerId, Fact departure) {
-    return rules.facts().listMembers(departure.getDeviceId()).stream()
-        .filter(member -> member.getLog().issuerId() == issuerId)
-        .flatMap(member -> member.getFacts().stream())
-        .filter(fact -> fact.getDeviceId() == departure.getDeviceId())
-        .mapToLong(fact -> fact.getProfile().seconds())
-        .max()
-        .orElse(0);
-  }
-
   /**
-   * Requests the header of a group that does not exist, once for each departure. Returns whether
-   * {@code office} has acknowledged that request.
+   * Returns whether {@code office} has written to this node since {@code departure} has arrived. If
+   * not, this requests the header of a group that does not exist, and the receipt decides.
    */
   private boolean probeOffice(Device office, Fact departure) {
     LogId probeId = new LogId(FactSender.UNKNOWN_ISSUER_ID, departure.getId());
     if (!peers.listLogs(office.getId()).contains(probeId)) {
-      inventories.request(office, probeId);
+      PeerLog probe = peers.get(office, probeId);
+      if (office.getZones().getPeerSeconds() > facts.getArrivalSeconds(departure)) {
+        peers.save(probe);
+      } else {
+        inventories.request(office, probeId);
+      }
     }
     return peers.get(office, probeId).dueInventory == PeerLog.DueInventory.NONE;
   }

@@ -291,6 +291,9 @@ public record Directory(
           ? "this node has left it"
           : "its creator has removed this node";
     }
+    if (roster.group().isClosed) {
+      return "its log is full; write to the team's next part, which has the same members";
+    }
     if (!roster.isAccepted()) {
       return "accept its invitation first";
     }

@@ -166,16 +166,25 @@ record FactReceiver(
       return;
     }
     long count = countUnrequestedFacts(device.getId());
-    if (count < (rules.isOffice(device.getId()) ? MAX_OFFICE_FACTS : MAX_UNREQUESTED_FACTS)
+    boolean isFromOffice = rules.isOffice(device.getId());
+    if (count < (isFromOffice ? MAX_OFFICE_FACTS : MAX_UNREQUESTED_FACTS)
+        || (isFromOffice && count < 2 * Position.MAX_NUMBER && concernsKnownColleague(fact))
         || (fact.isRetire()
             && count < 2 * MAX_UNREQUESTED_FACTS
             && rules.findContact(fact.getDeviceId()) != null)) {
       facts.add(List.of(fact));
-      if (rules.isOffice(device.getId())
-          && notice.arrival().peerIncarnation() == device.getPeerIncarnation()) {
+      if (isFromOffice && notice.arrival().peerIncarnation() == device.getPeerIncarnation()) {
         inventories.recordPossession(device, fact);
       }
     }
+  }
+
+  /** An office's limit must not keep it from retiring or replacing a phone. */
+  private boolean concernsKnownColleague(Fact fact) {
+    return !rules
+        .facts()
+        .listSubjects(fact.getLog().issuerId(), List.of(fact.getSubject()))
+        .isEmpty();
   }
 
   /** Nothing proves it, so it is only taken for the sender's own log, and counts as its report. */

@@ -21,6 +21,7 @@ record GroupHeader(
     boolean isFromCreator,
     boolean isDenied,
     boolean isManaged,
+    boolean isClosed,
     int tag,
     byte[] signatureKey,
     byte[] creatorKey,
@@ -34,6 +35,7 @@ record GroupHeader(
   private static final int FROM_CREATOR = 2;
   private static final int DENIED = 4;
   private static final int MANAGED = 8;
+  private static final int CLOSED = 16;
 
   /** Omits the active members, and cuts the creator's name, if they do not fit. */
   byte[] encode() {
@@ -49,7 +51,8 @@ record GroupHeader(
         (isList ? LIST : 0)
             | (isFromCreator ? FROM_CREATOR : 0)
             | (isDenied ? DENIED : 0)
-            | (isManaged ? MANAGED : 0);
+            | (isManaged ? MANAGED : 0)
+            | (isClosed ? CLOSED : 0);
     return Fields.encode(
         output -> {
           output.put((byte) NoticeCodes.HEADER).putLong(logId).put((byte) flags);
@@ -73,6 +76,7 @@ record GroupHeader(
         (flags & FROM_CREATOR) != 0,
         (flags & DENIED) != 0,
         (flags & MANAGED) != 0,
+        (flags & CLOSED) != 0,
         input.getInt(),
         Fields.getBytes(input, Ed25519.KEY_BYTES),
         Fields.getVariable(input),

@@ -36,7 +36,7 @@ record GroupReconciler(
     MemberContacts memberContacts,
     OfficeState office) {
   /** Leaves 64 members a Retire and a Remove each, within a team's 1,024 facts. */
-  private static final int MAX_TEAM_FACTS_FOR_BIND = 896;
+  static final int MAX_TEAM_FACTS_FOR_BIND = 896;
 
   private static final int CATCH_UP_SECONDS = Epochs.EPOCH_SECONDS;
   private static final int UNANSWERED_CATCH_UP_SECONDS = 3 * Epochs.EPOCH_SECONDS;

@@ -25,6 +25,7 @@ final class GroupRecord {
   private static final int HAS_SUMMARY = 8;
   private static final int UNTRUSTED = 16;
   private static final int MANAGED = 32;
+  private static final int CLOSED = 64;
 
   /** The ID of its conversation. */
   final long id;
@@ -46,6 +47,9 @@ final class GroupRecord {
 
   /** Orders the names that an office has given to any of its groups; 0 if it is unknown. */
   long nameVersion;
+
+  /** Whether it is an office's full team, which has a next part and takes no new message. */
+  boolean isClosed;
 
   /** Numbers the groups with one {@link #sheetName}, from 1. */
   int partNumber;
@@ -118,6 +122,10 @@ final class GroupRecord {
     return seconds << Short.SIZE;
   }
 
+  long getNameSeconds() {
+    return nameVersion >>> Short.SIZE;
+  }
+
   /** Returns the 32 bits by which a message's copy names the group. */
   int getShortId() {
     return (int) logId.id();
@@ -137,6 +145,7 @@ final class GroupRecord {
             | (isLeaving ? LEAVING : 0)
             | (isDenied ? DENIED : 0)
             | (isManaged ? MANAGED : 0)
+            | (isClosed ? CLOSED : 0)
             | (summary != null ? HAS_SUMMARY : 0)
             | (trustedDeviceIds != null ? UNTRUSTED : 0);
     output.put((byte) VERSION).put((byte) flags).putLong(id);
@@ -186,6 +195,7 @@ final class GroupRecord {
     group.summary = (flags & HAS_SUMMARY) != 0 ? LogSummary.decode(input) : null;
     group.trustedDeviceIds =
         (flags & UNTRUSTED) != 0 ? new LinkedHashSet<>(Ids.decode(input)) : null;
+    group.isClosed = (flags & CLOSED) != 0;
     group.isManaged = (flags & MANAGED) != 0;
     if (group.isManaged) {
       group.sheetName = Fields.getString(input);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.ZoneResolver;
@@ -65,7 +66,8 @@ record GroupSigner(
   }
 
   FactIssuer createIssuer(GroupRecord group, FactLog log) {
-    return FactIssuer.create(log, identity.getIncarnation(), getPrivateKey(group));
+    return FactIssuer.create(log, identity.getIncarnation(), getPrivateKey(group))
+        .setEndSeconds(group.isManaged && !group.isList ? clock.getNowSeconds() : 0);
   }
 
   /** Returns the issuer of the log that only one recipient gets. */
@@ -112,8 +114,28 @@ record GroupSigner(
         issuer,
         group,
         subject,
-        new Profile(device.getKey(), device.getHomeZone(), 0, mark, isList ? "" : contact.name),
+        new Profile(
+            device.getKey(),
+            device.getHomeZone(),
+            0,
+            mark,
+            isList ? "" : getPublishedName(contact)),
         earlierUsers);
+  }
+
+  /**
+   * A worker's label reaches colleagues only if the row gives it: with a namesake, it has the ID.
+   */
+  private static String getPublishedName(ContactRecord contact) {
+    StaffEntry entry = contact.staffEntry;
+    if (entry == null) {
+      return contact.name;
+    }
+    String suffix = " (" + entry.id() + ")";
+    int index = contact.name.lastIndexOf(suffix);
+    return index >= 0 && entry.name().startsWith(contact.name.substring(0, index))
+        ? contact.name.substring(0, index) + suffix
+        : entry.name();
   }
 
   /** A Retire alone would add an absent subject to a team, as one that awaits a device. */

@@ -20,6 +20,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.platform.RandomSource;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the names in an office's sheet to its groups: creates, labels and renames their parts. */
 final class SheetGroups {
@@ -83,6 +84,15 @@ final class SheetGroups {
     return sheetGroups;
   }
 
+  @Nullable SheetGroup findTeam(ContactRecord contact) {
+    StaffEntry entry = contact.findPresentEntry();
+    if (entry == null || entry.team().isEmpty()) {
+      return null;
+    }
+    SheetGroup named = new SheetGroup(false, entry.team());
+    return aliases.getOrDefault(named, named);
+  }
+
   private static List<SheetGroup> listNamesInRow(ContactRecord contact) {
     List<SheetGroup> names = new ArrayList<>(4);
     StaffEntry entry = contact.findPresentEntry();
@@ -140,11 +150,24 @@ final class SheetGroups {
     setSheetName(group, sheetGroup.name());
     index(group);
     open(group);
-    if (number == 2) {
+    if (number > 1 && !group.isList) {
+      closeTeam(existing.get(existing.size() - 2));
+    } else if (number == 2) {
       // A message to the bare name must not reach only the first part.
       open(existing.get(0));
     }
     return group;
+  }
+
+  /** Its members stay for their pending messages, and also join the next part. */
+  private void closeTeam(GroupRecord part) {
+    part.isClosed = true;
+    setSheetName(part, part.sheetName);
+    open(part);
+    for (Member member : rules.facts().getLog(part.logId).getMembers()) {
+      ContactRecord contact = contacts.findBySubject(member.getSubject());
+      changes.markContact(contact == null || !member.isPresent() ? 0 : contact.id);
+    }
   }
 
   private GroupRecord findOrCreate(int tag, boolean isList) {
@@ -267,6 +290,7 @@ final class SheetGroups {
       contacts.save(label);
     }
     part.sheetName = "";
+    part.isClosed = false;
     groups.save(part);
   }
 

@@ -10,6 +10,7 @@ record StaffGroupLabels(ContactStore contacts, GroupStore groups) {
     boolean isRenamedByOwner =
         !group.sheetName.isEmpty() && !isDerived(label.name, group.sheetName);
     group.sheetName = name;
+    group.isClosed = header.isClosed();
     group.nameVersion = header.nameVersion();
     if (!isRenamedByOwner && !label.name.equals(name)) {
       String nextName = name;

@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.Office;
 import org.driftpost.core.channel.contact.ChangedMembers.Selector;
 import org.driftpost.core.channel.contact.SheetGroups.SheetGroup;
 import org.driftpost.core.channel.fact.FactIssuer;
+import org.driftpost.core.channel.fact.FactLog;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -66,7 +68,7 @@ final class StaffGroups {
       }
       if (isExcess(group, member, contact)) {
         changes.markGroup(group.id);
-      } else if (member.isPresent() || hasLeft(member, contact)) {
+      } else if (!hasSuccessor(group) && (member.isPresent() || hasLeft(member, contact))) {
         missing.remove(SheetGroup.of(group));
       }
       if (member.getStatus() == Member.Status.ACTIVE && !member.isActiveOn(contact.deviceId)) {
@@ -101,6 +103,9 @@ final class StaffGroups {
       }
     }
     facts.add(issuer.getIssued());
+    if (mayHavePendingMessages(group)) {
+      changes.markGroupAt(group.id, group.getNameSeconds() + Messenger.MAX_TTL_SECONDS);
+    }
   }
 
   /** Rule 8 waits for a missing parent, which after the catch-up is lost for good. */
@@ -123,6 +128,9 @@ final class StaffGroups {
       bindIncompleteMembers(group, selector);
     }
     SheetGroup sheetGroup = SheetGroup.of(group);
+    if (blocksReplacement(group)) {
+      sheet.addPart(sheetGroup);
+    }
     Set<Long> contactIds = joiningIds.get(sheetGroup);
     if (contactIds != null) {
       Deque<ContactRecord> joining = selectJoining(sheetGroup, contactIds);
@@ -131,6 +139,17 @@ final class StaffGroups {
       // A later batch of the same sync may free a full team's slots.
       joining.forEach(contact -> contactIds.add(contact.id));
     }
+  }
+
+  /** Returns whether replacements alone have filled the team's log, so that a new phone waits. */
+  private boolean blocksReplacement(GroupRecord group) {
+    FactLog log = rules.facts().getLog(group.logId);
+    return !group.isList
+        && !group.sheetName.isEmpty()
+        && !hasSuccessor(group)
+        && log.getFacts().size() >= GroupReconciler.MAX_TEAM_FACTS_FOR_BIND
+        && log.getMembers().stream()
+            .anyMatch(member -> member.getStatus() == Member.Status.AWAITING_DEVICE);
   }
 
   private void enqueueIfMissing(GroupRecord group, ContactRecord contact) {
@@ -168,7 +187,13 @@ final class StaffGroups {
     return member.getStatus() != Member.Status.OUT
         && (contact == null
             || !sheet.listSheetGroups(contact).contains(SheetGroup.of(group))
-            || hasSuccessor(group));
+            || (hasSuccessor(group) && !mayHavePendingMessages(group)));
+  }
+
+  private boolean mayHavePendingMessages(GroupRecord team) {
+    return team.isClosed
+        && Math.abs(signer.clock().getNowSeconds() - team.getNameSeconds())
+            < Messenger.MAX_TTL_SECONDS;
   }
 
   private boolean hasSuccessor(GroupRecord group) {
@@ -214,6 +239,7 @@ final class StaffGroups {
 
   private boolean isPresent(SheetGroup sheetGroup, ContactRecord contact) {
     return sheet.listParts(sheetGroup).stream()
+        .filter(part -> !hasSuccessor(part))
         .map(part -> rules.facts().getLog(part.logId).findMember(contact.getSubject()))
         .anyMatch(member -> member != null && member.isPresent());
   }

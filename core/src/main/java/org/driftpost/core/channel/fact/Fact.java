@@ -82,6 +82,7 @@ public final class Fact {
   private final long[] earlierUsers;
   private final long deviceId;
   private final Profile profile;
+  private final int endSeconds;
 
   /** Skips the bytes that follow the known fields. */
   private Fact(long issuerId, byte[] content, byte[] signature, boolean isLocal) {
@@ -99,6 +100,8 @@ public final class Fact {
     earlierUsers = Fields.getLongList(input);
     profile = kind == Kind.BIND ? readProfile(input) : NO_PROFILE;
     deviceId = kind == Kind.BIND ? Fields.hash64(profile.key()) : isRetire() ? input.getLong() : 0;
+    boolean isEnd = isRetire() || kind == Kind.REMOVE;
+    endSeconds = isEnd && input.remaining() >= Integer.BYTES ? input.getInt() : 0;
     if (position < 0 || (kind == Kind.LEAVE && parents.length != 1)) {
       throw new BufferUnderflowException();
     }
@@ -132,12 +135,18 @@ public final class Fact {
         });
   }
 
-  static Fact createRetire(Header header, Kind kind, long deviceId) {
-    return header.createFact(kind, output -> output.putLong(deviceId));
+  static Fact createRetire(Header header, Kind kind, long deviceId, long seconds) {
+    return header.createFact(kind, output -> putEndSeconds(output.putLong(deviceId), seconds));
   }
 
-  static Fact createRemove(Header header) {
-    return header.createFact(Kind.REMOVE, output -> {});
+  static Fact createRemove(Header header, long seconds) {
+    return header.createFact(Kind.REMOVE, output -> putEndSeconds(output, seconds));
+  }
+
+  private static void putEndSeconds(ByteBuffer output, long seconds) {
+    if (seconds != 0) {
+      output.putInt((int) seconds);
+    }
   }
 
   /** Returns the Leave of this Bind. {@code token} is empty if the Bind has no leave hash. */
@@ -275,6 +284,13 @@ public final class Fact {
   /** Returns the device of a Bind, Retire or Suspend, or else 0. */
   public long getDeviceId() {
     return deviceId;
+  }
+
+  /**
+   * Returns when an office has signed this Retire, Suspend or Remove; or 0 if it states no time.
+   */
+  public long getEndSeconds() {
+    return Integer.toUnsignedLong(endSeconds);
   }
 
   /** Returns an empty profile unless it is a Bind. */

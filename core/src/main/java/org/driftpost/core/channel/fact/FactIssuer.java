@@ -26,6 +26,7 @@ public final class FactIssuer {
   private long nextPosition;
 
   private boolean namesEarlierIncarnations;
+  private long endSeconds;
 
   private FactIssuer(FactLog log, long nextPosition, byte @Nullable [] privateKey) {
     this.log = log;
@@ -60,6 +61,12 @@ public final class FactIssuer {
     return this;
   }
 
+  /** Sets {@link Fact#getEndSeconds} of the next facts, which orders them against other logs. */
+  public FactIssuer setEndSeconds(long seconds) {
+    endSeconds = seconds;
+    return this;
+  }
+
   /** Returns the size of the log with the facts that were issued so far. */
   public int getFactCount() {
     return log.getFacts().size() + issued.size();
@@ -83,15 +90,19 @@ public final class FactIssuer {
 
   /** The device 0 makes a subject that has had none await one. */
   public Fact retire(long subject, long deviceId, long... earlierUsers) {
-    return add(Fact.createRetire(createHeader(subject, 0, earlierUsers), Kind.RETIRE, deviceId));
+    return add(
+        Fact.createRetire(
+            createHeader(subject, 0, earlierUsers), Kind.RETIRE, deviceId, endSeconds));
   }
 
   public Fact suspend(long subject, long deviceId, long... earlierUsers) {
-    return add(Fact.createRetire(createHeader(subject, 0, earlierUsers), Kind.SUSPEND, deviceId));
+    return add(
+        Fact.createRetire(
+            createHeader(subject, 0, earlierUsers), Kind.SUSPEND, deviceId, endSeconds));
   }
 
   public Fact remove(long subject) {
-    return add(Fact.createRemove(createHeader(subject, 0, Fields.NO_LONGS)));
+    return add(Fact.createRemove(createHeader(subject, 0, Fields.NO_LONGS), endSeconds));
   }
 
   /** The parents are the heads and, for a Bind, the retirements and leaves that it undoes. */
