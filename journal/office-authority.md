@@ -12,9 +12,9 @@ The phone cannot tell two cases apart by its facts. In both, North's log binds t
 | A departure holds unless another office binds the device | The first case leaks: the departed phone reads on. 0.5.0 did this, by moving the contact back to North |
 | The later Bind, or the later card, decides | The second case cuts off a present worker for good, also in North's team |
 | The office tells a removed phone | It needs keys for a blocked device, and repairs nothing that 0.5.0 has stored |
-| Ask the other office, and hold until it answers | Exact, but the usual transfer refuses messages and holds alarms for a round trip, which is about three days |
-| **Ask, and meanwhile let the later Bind decide, for at most a week** | Chosen. A wrong guess ends by itself |
+| Ask, and meanwhile let the later Bind decide, for at most a week | Built first. A worker who was dismissed after a secondment read on for that week (CO2) |
+| **Hold until the other office is heard, and ask it** | Chosen. If the second office's Bind precedes the first one's departure, colleagues at both wait for up to a round trip, which is about three days |
 
 The question is a header request for an unknown group, which 0.5.0 acknowledges too. Its receipt is stored with the peer's logs, and the waiver with the contact's dismissed facts, so no record has a new field.
 
-**Wrong guesses.** Any Bind of the other office counted at first, also one that a Remove had ended before this phone joined that team: 2 of 200 histories leaked. The end of the week had no exact timer, since no event marks a device that becomes silent: 15 of 60 histories left a change unmarked.
+**Wrong guesses.** Any Bind of the other office counted at first, also one that a Remove had ended before this phone joined that team: 2 of 200 histories leaked.

@@ -1,4 +1,4 @@
-# GR183: a lost introduction prevents an offer, and the erasure check has false positives (both are open)
+# GR183: a lost introduction prevents an offer, and the erasure check has false positives (the latter is open)
 
 **Found by.** Default simulator seeds at f0c6d6f3: `driftpost simulate --trace --seeds N`.
 
@@ -33,9 +33,7 @@ By [merge rule 3](../../docs/protocol/groups.md#merge-rules) the subject awaits 
 A team's creator and an authorized office get their lost facts back and supersede them. An ordinary introducer, such as the node named `office` in this seed, does not.
 From the code, not tested: a second introduction does not help, and a recipient that had not accepted the old phone gets no introduction of the new one either.
 
-**Workaround.** The recipient runs `contact replace`, and the new phone accepts that invitation.
-
-**Options.** Neither was built.
+**Fix.** The first option below, for offers only: `FactIndex.findSuccessor`. As a change of the heads themselves, it failed two properties of `MergeRulePropertyTest`, and a restored office would no longer have superseded its lost Bind for phones with 0.5.0.
 
 | Option | Risk |
 |---|---|
@@ -44,5 +42,5 @@ From the code, not tested: a second introduction does not help, and a recipient 
 
 ## Tests
 
-`SimulatorTest.seedsWithAParityMatchBreakNoPromise` and `OpenContactBugTest.replacementIsOfferedAfterARestoreHasLostTheFirstIntroduction` are expected to fail.
-`OpenContactBugTest.invitationConnectsAReplacementAfterARestoreHasLostTheFirstIntroduction` checks the workaround.
+`SimulatorTest.seedsWithAParityMatchBreakNoPromise` is expected to fail. `OpenContactBugTest.replacementIsOfferedAfterARestoreHasLostTheFirstIntroduction` shows the fix.
+`OpenContactBugTest.invitationConnectsAReplacementAfterARestoreHasLostTheFirstIntroduction` checks that an invitation works too.

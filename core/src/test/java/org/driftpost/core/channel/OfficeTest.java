@@ -353,15 +353,10 @@ class OfficeTest extends OfficeFixture {
     settle();
     asha.send("Red", "pending");
     // Each round adds two facts. A team takes nobody after 768, and binds no phone after 896.
-    List<String> names = IntStream.range(0, 38).mapToObj(index -> "W" + index).toList();
-    for (String name : names) {
-      TestEndpoint.exchangeDirectly(north, hire(name, "", ""));
-      endpoints.remove(endpoints.size() - 1);
-    }
-    for (int round = 0; round < 20; round++) {
-      String team = round % 2 == 0 ? "Red" : "";
-      putRows(
-          north, names.stream().map(name -> createRow(name, team, "")).toArray(StaffEntry[]::new));
+    TestEndpoint.exchangeDirectly(north, hire("Dev", "", ""));
+    for (int round = 0; round < 380; round++) {
+      putRows(north, createRow("Dev", "Red", ""));
+      putRows(north, createRow("Dev", "", ""));
     }
     for (int round = 0; round < 68; round++) {
       north.getMessenger().replaceContact("Chet");
