@@ -67,7 +67,7 @@ final class NetworkGrantCommand extends OperatorSupport implements Callable<Inte
     if (lateCount > 0) {
       printWarning(
           lateCount
-              + " phones must enroll in person: the keys have switched, or their village is removed");
+              + " phones must enroll in person: the keys have switched, or their village is removed, or is one of several that release 0.4.0 has revoked");
     }
     if (grants.isEmpty()) {
       printDiagnostic(

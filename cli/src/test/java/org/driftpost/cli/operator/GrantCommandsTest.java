@@ -5,14 +5,28 @@ import static org.driftpost.cli.operator.TestOperator.ROWS;
 import static org.driftpost.cli.operator.TestOperator.assertRefused;
 import static org.driftpost.cli.operator.TestOperator.readEnrollment;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.OperatorRecord;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.operator.directory.GrantIssuer;
+import org.driftpost.operator.directory.OperatorState;
+import org.driftpost.operator.directory.RelayEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The revocation of a village without a visit, as the operator guide has it. */
 class GrantCommandsTest {
@@ -59,6 +73,39 @@ class GrantCommandsTest {
         .map(device -> device.path("state").asText())
         .findFirst()
         .orElse("");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void villageWhoseRevocationNamesNoHolderGetsGrants(boolean hasRotatedBefore) throws IOException {
+    if (hasRotatedBefore) {
+      operator.run("network", "update", "--rotate-key", "--overlap=0s");
+    }
+    int oldHolder = readState().getRelay("Ford").villageHolder();
+    int otherHolder = readState().getRelay("Market").villageHolder();
+    operator.run("network", "revoke", "Ford");
+
+    GrantIssuer issuer = new GrantIssuer(removeVillageHolders(readState()), Instant.now());
+
+    assertThat(issuer.findVillage(oldHolder)).extracting(RelayEntry::name).isEqualTo("Ford");
+    assertThat(issuer.findVillage(otherHolder)).isNull();
+  }
+
+  private OperatorState readState() throws IOException {
+    return OperatorState.read(operator.getDirectory(), SecretSource.NONE);
+  }
+
+  /** Returns {@code state} with its revocations as release 0.4.0 recorded them. */
+  private static OperatorState removeVillageHolders(OperatorState state) throws IOException {
+    byte[] key = state.signingKey();
+    byte[] record = OperatorRecord.openRecord(key, state.network());
+    JsonNode snapshot =
+        Json.getMapper().readTree(new InflaterInputStream(new ByteArrayInputStream(record)));
+    snapshot.path("revocations").forEach(each -> ((ObjectNode) each).remove("village_holders"));
+    byte[] json = Json.getMapper().writeValueAsBytes(snapshot);
+    byte[] changed = new DeflaterInputStream(new ByteArrayInputStream(json)).readAllBytes();
+    NetworkFile file = OperatorRecord.attachRecord(key, state.network(), changed);
+    return new OperatorState(key, file, state.office(), state.relays(), state.couriers());
   }
 
   @Test

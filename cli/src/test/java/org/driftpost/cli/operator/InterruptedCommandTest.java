@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.operator.TestOperator.ROWS;
 import static org.driftpost.cli.operator.TestOperator.assertRefused;
 import static org.driftpost.cli.operator.TestOperator.readEnrollment;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.driftpost.cli.node.TestNode;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.PrivateFiles;
@@ -80,6 +82,20 @@ class InterruptedCommandTest {
     }
 
     assertThat(other.getDirectory().resolve("operator.json")).doesNotExist();
+  }
+
+  @Test
+  void rootInstallsNoRelayInAnotherUsersDirectory() throws IOException {
+    assumeTrue(System.getProperty("user.name").equals("root"), "needs root");
+    operator.run("relay", "provision", "Ford");
+    Path directory = Files.createDirectory(root.resolve("service"));
+    Files.setAttribute(directory, "unix:uid", 65_534);
+    String bundle = operator.getDirectory().resolve("bundles/ford.bundle").toString();
+
+    assertRefused(
+        TestNode.execute("relay", "install", bundle, "--data-dir=" + directory), "belongs to user");
+
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test

@@ -76,7 +76,8 @@ public final class ReleaseStore {
               + current.getVersionName()
               + ", which this node's network file names");
     }
-    if (!tryAddSegment(index, segment)) {
+    // The read removes a held segment that is damaged.
+    if (readSegment(index) == null && !tryAddSegment(index, segment)) {
       throw new RefusedException("store_full", "the disk has no space for the release");
     }
   }

@@ -137,6 +137,15 @@ class ReleaseTransferTest {
   }
 
   @Test
+  void importReplacesADamagedSegment() throws IOException {
+    seed.releaseStorage.corruptByte(seed.releaseStorage.listFiles().get(0), 7);
+
+    FIRST.seed(seed, SEGMENT_COUNT);
+
+    assertThat(readApk(seed)).isEqualTo(FIRST.apk());
+  }
+
+  @Test
   void falseSegmentIsDiscardedAndItsPeerIsNotAskedAgain() {
     ReleaseTransfer liar = new ReleaseTransfer(seed.node.getReleases(), 0);
     ReleaseTransfer victim = new ReleaseTransfer(phone.node.getReleases(), 0);

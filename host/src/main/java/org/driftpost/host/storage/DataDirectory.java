@@ -58,12 +58,16 @@ public final class DataDirectory {
       throw createRefusal(
           path, problem + "; check --data-dir, or create a node with 'driftpost init'");
     }
+    checkOwner(path, owner);
+    return new DataDirectory(path, Access.READ_WRITE);
+  }
+
+  private static void checkOwner(Path path, String owner) {
     String user = System.getProperty("user.name");
     // Files that root creates here would lock the owner's daemon out of its own store.
     if ("root".equals(user) && !owner.equals(user)) {
       throw createRefusal(path, "belongs to user " + owner + "; run this as that user");
     }
-    return new DataDirectory(path, Access.READ_WRITE);
   }
 
   /** Like {@link #find}, without the check of the owner, for an app's private directory. */
@@ -79,6 +83,9 @@ public final class DataDirectory {
    */
   static DataDirectory create(Path path, @Nullable KeyWrapper wrapper, Initializer initializer)
       throws IOException {
+    if (Files.isDirectory(path)) {
+      checkOwner(path, Files.getOwner(path).getName());
+    }
     PrivateFiles.createDirectory(path);
     DataDirectory directory = new DataDirectory(path, Access.READ_WRITE);
     Path staging = path.resolve(STAGING_NAME);

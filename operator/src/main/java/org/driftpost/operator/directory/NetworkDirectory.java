@@ -159,6 +159,10 @@ public final class NetworkDirectory implements Closeable {
     if (!dryRun && unconfirmed && (marker.isIntact() || !marker.isPresent())) {
       marker.markCopy();
     }
+    RelayContacts relayContacts = new RelayContacts(this);
+    if (!dryRun) {
+      relayContacts.restoreNames();
+    }
     OperatorState stored = state;
     NetworkFile written = readFile(path.resolve(NETWORK_FILE_NAME));
     List<NetworkFile> files =
@@ -194,6 +198,10 @@ public final class NetworkDirectory implements Closeable {
       }
     }
     new Provisioner(this).recoverProvisions();
+    relayContacts.recordIds();
+    if (!unconfirmed) {
+      relayContacts.acceptHeldRelays();
+    }
   }
 
   private boolean hasOwnSigner(NetworkFile file) {
@@ -263,6 +271,9 @@ public final class NetworkDirectory implements Closeable {
     boolean needed = unconfirmed;
     marker.renew(false);
     unconfirmed = false;
+    if (unmergedFile == null) {
+      new RelayContacts(this).acceptHeldRelays();
+    }
     return needed;
   }
 

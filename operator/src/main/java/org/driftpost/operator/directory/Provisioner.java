@@ -83,6 +83,7 @@ public final class Provisioner {
       }
     }
     finishProvisions(started);
+    new RelayContacts(directory).recordIds();
     return files;
   }
 
