@@ -48,6 +48,22 @@ class StaffIdTest extends OfficeFixture {
     assertConversationsWork(asha, bina);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void namesakesInAnotherLetterCaseLoseTheBareName(boolean isOneRequest) {
+    StaffEntry second = new StaffEntry("2", "ASHA", "Ridge", "", "", List.of());
+    if (isOneRequest) {
+      putRows(north, createAshaRow("1"), second);
+    } else {
+      putRows(north, createAshaRow("1"));
+      putRows(north, second);
+    }
+
+    assertThat(getWorker(north, "1").contactName()).isEqualTo("Asha (1)");
+    assertThat(getWorker(north, "2").contactName()).isEqualTo("ASHA (2)");
+    assertThat(north.getMessenger().findContact("Asha")).isNull();
+  }
+
   @Test
   void requestWithTwoSpellingsOfOneIdIsRefused() {
     assertRefused("staff_invalid", () -> putRows(north, createAshaRow("07"), createAshaRow("7")));

@@ -105,14 +105,16 @@ public record StaffCommands(
             "staff_invalid", "the row with the id '" + entry.id() + "': " + error);
       }
       idsByName
-          .computeIfAbsent(ContactNames.getKey(entry.name()), key -> new HashSet<>())
+          .computeIfAbsent(StaffKeys.getNameKey(entry.name()), key -> new HashSet<>())
           .add(idKey);
     }
+    List<ContactRecord> namesakes = new ArrayList<>();
     for (ContactRecord contact : contacts.getAll()) {
       StaffEntry entry = contact.findPresentEntry();
-      Set<String> ids = entry == null ? null : idsByName.get(ContactNames.getKey(entry.name()));
+      Set<String> ids = entry == null ? null : idsByName.get(StaffKeys.getNameKey(entry.name()));
       if (entry != null && ids != null) {
         ids.add(StaffKeys.getIdKey(entry.id()));
+        namesakes.add(contact);
       }
     }
     long addedCount =
@@ -126,9 +128,28 @@ public record StaffCommands(
       store.commitIfStagingIsFull();
       putEntry(
           entry,
-          Objects.requireNonNull(idsByName.get(ContactNames.getKey(entry.name()))).size() > 1);
+          Objects.requireNonNull(idsByName.get(StaffKeys.getNameKey(entry.name()))).size() > 1);
+    }
+    for (ContactRecord worker : namesakes) {
+      StaffEntry entry = Objects.requireNonNull(worker.staffEntry);
+      if (worker.name.equals(entry.name())
+          && idsByName.getOrDefault(StaffKeys.getNameKey(entry.name()), Set.of()).stream()
+              .map(contacts::findByStaffId)
+              .anyMatch(
+                  other ->
+                      other != null && !other.equals(worker) && hasName(other, entry.name()))) {
+        // Its name differs from the namesake's in spelling, so selectName has not found it.
+        store.commitIfStagingIsFull();
+        worker.name = contacts.selectUnusedName(appendId(entry));
+        contacts.save(worker);
+      }
     }
     staffGroups.getSheetGroups().removeAliases(false);
+  }
+
+  private static boolean hasName(ContactRecord worker, String name) {
+    return StaffKeys.getNameKey(Objects.requireNonNull(worker.staffEntry).name())
+        .equals(StaffKeys.getNameKey(name));
   }
 
   public void renameGroups(List<GroupRename> renames) {
