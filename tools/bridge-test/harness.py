@@ -167,6 +167,12 @@ class BridgeTestCase(unittest.TestCase):
         wait_until("the inbox", lambda: set(ids) <= {message["id"] for message in self.office.call_api("inbox")})
         return ids
 
+    def send_alarm(self, text):
+        """Returns the text that the far end must get, once the alarm is in the office's inbox."""
+        self.worker.call_api("messages", {"to": "Office", "text": text, "alarm": True, "latitude": 0.0005, "longitude": -86.72})
+        wait_until("the inbox", lambda: text in self.office.list_texts())
+        return f"ALARM 0.0005,-86.72 - {text}"
+
     def wait_for_worker(self, texts):
         """Waits for each text, and requires that the office has sent it exactly once."""
         wait_until("the worker's inbox", lambda: set(texts) <= set(self.worker.list_texts()))

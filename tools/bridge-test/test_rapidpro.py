@@ -6,6 +6,7 @@ backend, which drops a text that repeats the sender's last one within 4 s.
 
 import datetime
 import json
+import shutil
 import time
 import urllib.error
 import urllib.parse
@@ -21,12 +22,15 @@ class MockCourier:
     def __init__(self):
         self.messages, self.requests, self.statuses, self.last_by_sender = [], [], [], {}
         self.fault = lambda text: None
+        self.status_fault = lambda id, action: None
 
     def handle_request(self, path, query, headers, body):
         is_form = headers.get("Content-Type") == "application/x-www-form-urlencoded"
         form = dict(reversed(urllib.parse.parse_qsl(f"{body}&{query}" if is_form else query)))
         action = path.removeprefix("/c/ex/CHANNEL/")
         if action in ("delivered", "failed") and form.get("id", "").isdigit():
+            if fault := self.status_fault(int(form["id"]), action):
+                return fault
             self.statuses.append((int(form["id"]), action))
             return 200, json.dumps({"message": "Status Update Accepted"})
         if action != "receive" or not form.get("from") or "X-Injected" in headers:
@@ -40,7 +44,7 @@ class MockCourier:
         if text != last_text or time.monotonic() - last_seconds > DUPLICATE_WINDOW_SECONDS:
             self.messages.append((sender, text))
             self.last_by_sender[sender] = (text, time.monotonic())
-        return 200, json.dumps({"message": "Message Accepted"})
+        return 200, json.dumps({"message": "Message Accepted", "data": [{"type": "msg", "msg_uuid": "0199df0f"}]})
 
 
 class RapidProTestCase(BridgeTestCase):
@@ -55,6 +59,7 @@ class RapidProTestCase(BridgeTestCase):
         self.courier.messages.clear()
         self.courier.requests.clear()
         self.courier.fault = lambda text: None
+        self.courier.status_fault = lambda id, action: None
 
     def send_message(self, id, text, secret=None, **fields):
         """Posts RapidPro's default body, and returns the status code and the JSON response."""
@@ -84,7 +89,7 @@ class ForwardingTest(RapidProTestCase):
         [card] = [worker["card"] for worker in self.office.call_api("staff") if worker["id"] == "017"]
         phone.call_api("contacts", {"name": "Office", "uri": card})
         phone.call_api("messages", {"to": "Office", "text": "SOS", "alarm": True})
-        wait_until("the courier", lambda: self.courier.messages == [("017", "SOS")])
+        wait_until("the courier", lambda: self.courier.messages == [("017", "ALARM - SOS")])
         self.assertEqual(self.send_message(50, "coming", to="017")[0], 200)
         wait_until("the reply", lambda: phone.list_texts() == ["coming"])
 
@@ -136,6 +141,59 @@ class ForwardingTest(RapidProTestCase):
         self.bridge.start()
         self.wait_for_courier(["later", "poison"])
 
+    def test_dropped_message_is_retried_without_the_state_directory(self):
+        dropped = (200, json.dumps({"message": "Message Accepted", "data": []}))
+        self.courier.fault = lambda text: dropped if text == "dropped" else None
+        self.send_reports(["dropped"])
+        self.send_reports(["stored"])
+        self.wait_for_courier(["stored"])
+        self.wait_for_cursor()
+        self.bridge.kill()
+        shutil.rmtree(self.root / "rapidpro.state/rejected")
+        self.courier.fault = lambda text: None
+        self.bridge.start()
+        self.wait_for_courier(["stored", "dropped"])
+        wait_until("the release", lambda: self.office.call_api("holds?name=rapidpro") == [])
+
+    def test_alarm_and_later_message_overtake_a_forbidden_text(self):
+        self.courier.fault = lambda text: (403, "Forbidden") if text == "select" else None
+        (id,) = self.send_reports(["select"])
+        self.send_reports(["ordinary"])
+        alarm_text = self.send_alarm("injured")
+        wait_until("both messages", lambda: len(self.courier.messages) == 2)
+        self.wait_for_cursor()
+        self.assertCountEqual([text for _, text in self.courier.messages], [alarm_text, "ordinary"])
+        self.assertEqual(len(self.office.call_api("holds?name=rapidpro")), 1)
+        self.office.call_api(f"messages?id={id}", method="DELETE")
+
+    def test_alarm_overtakes_the_backlog_once(self):
+        self.bridge.kill()
+        self.send_reports(["backlog"])
+        alarm_text = self.send_alarm("first")
+        self.bridge.start()
+        self.wait_for_cursor()
+        self.wait_for_courier([alarm_text, "backlog"])
+        self.assertEqual(len(self.courier.requests), 2)
+
+    def test_cursor_that_is_set_during_a_request_is_followed(self):
+        self.wait_for_cursor()
+        self.send_reports(["again"])
+        self.wait_for_cursor()
+        number = self.office.call_api("inbox?limit=1")[0]["sequence_number"]
+
+        def move_cursor(text):
+            self.courier.fault = lambda text: None
+            self.office.call_api("cursors", {"name": "rapidpro", "sequence_number": number - 1}, "PUT")
+
+        self.courier.fault = move_cursor
+        self.send_reports(["in progress"])
+        wait_until("the repeat", lambda: [text for _, text in self.courier.requests].count("again") == 2)
+        self.wait_for_cursor()
+
+    def wait_for_cursor(self):
+        last_number = max((each["sequence_number"] for each in self.office.call_api("inbox")), default=0)
+        wait_until("the cursor", lambda: [each["sequence_number"] for each in self.office.call_api("cursors")] == [last_number])
+
 
 class SendingTest(RapidProTestCase):
     def test_repeated_send_is_stored_once_and_reported(self):
@@ -159,6 +217,43 @@ class SendingTest(RapidProTestCase):
         self.addCleanup(self.worker.start)
         self.assertEqual(self.send_message(30, "too late", ttl_seconds=1)[0], 200)
         wait_until("the report", lambda: (30, "failed") in self.courier.statuses)
+
+    def test_resend_of_a_failed_message_is_delivered_and_reported(self):
+        def resend(id, action):
+            # The resend precedes the response to the report.
+            if (id, action) == (32, "failed"):
+                self.send_message(32, "resent")
+
+        self.courier.status_fault = resend
+        self.worker.kill()
+        self.send_message(32, "resent", ttl_seconds=1)
+        wait_until("the failure", lambda: (32, "failed") in self.courier.statuses)
+        self.worker.start()
+        wait_until("the delivery", lambda: (32, "delivered") in self.courier.statuses)
+        self.assertEqual(self.worker.list_texts().count("resent"), 1)
+
+    def test_failing_report_blocks_no_other_and_keeps_its_outcome(self):
+        failed_ids = set()
+        self.courier.status_fault = lambda id, action: failed_ids.add(id) or (404, "") if id < 65 and id >= 60 else None
+        message_ids = [self.send_message(id, f"report {id}")[1]["message_ids"][0] for id in range(60, 70)]
+        wait_until("the other reports", lambda: {(id, "delivered") for id in range(65, 70)} <= set(self.courier.statuses))
+        wait_until("the failures", lambda: len(failed_ids) == 5)
+        for message_id in message_ids:
+            self.office.call_api(f"messages?id={message_id}", method="DELETE")
+        self.courier.status_fault = lambda id, action: None
+        wait_until("the reports", lambda: {(id, "delivered") for id in range(60, 65)} <= set(self.courier.statuses))
+
+    def test_long_texts_with_one_id_share_no_part(self):
+        start = "shared " * 32
+        responses = [self.send_message(70, start + end)[1] for end in ("on Monday", "on Tuesday", "on Monday")]
+        self.assertEqual(len({id for response in responses for id in response["message_ids"]}), 4)
+        self.assertEqual(responses[0], responses[2])
+
+    def test_charset_does_not_apply_to_json(self):
+        body = json.dumps({"to": self.address, "text": "café", "charset": "ISO-8859-1"}).encode()
+        headers = {"Authorization": f"Bearer {self.secret}", "Content-Type": "application/json"}
+        open_url(urllib.request.Request(f"http://127.0.0.1:{BRIDGE_PORT}/send", body, headers)).close()
+        self.wait_for_worker(["café"])
 
     def test_message_that_has_left_the_outbox_is_reported_as_failed(self):
         self.worker.kill()

@@ -246,6 +246,29 @@ class HttpApiTest {
   }
 
   @Test
+  void textsAreStoredTogetherOrNotAtAll() throws IOException {
+    send("POST /v1/invitations", "{\"name\":\"a\"}");
+    String request = "{\"to\":\"a\",\"texts\":[\"1\",\"2\"],\"hold\":\"%s\"}";
+
+    // The empty name is refused after both messages have been staged.
+    assertThat(send("POST /v1/messages", request.formatted("")).statusCode()).isEqualTo(409);
+    assertThat(listOutboxTexts("after=0")).isEmpty();
+
+    send("POST /v1/messages", request.formatted("client"));
+
+    assertThat(listOutboxTexts("after=0")).containsExactly("1", "2");
+    assertThat(send("GET /v1/holds?name=client", "").parseBody()).hasSize(2);
+  }
+
+  @Test
+  void cursorResponseHasTheStoredNumber() throws IOException {
+    String request = "{\"name\":\"client\",\"sequence_number\":1000000}";
+
+    assertThat(send("PUT /v1/cursors", request).parseBody())
+        .isEqualTo(send("GET /v1/cursors", "").parseBody().get(0));
+  }
+
+  @Test
   void eventFollowsEachChange() throws IOException {
     try (Socket socket = openRequest("GET /v1/events", "", hostHeader, tokenHeader)) {
       var events =

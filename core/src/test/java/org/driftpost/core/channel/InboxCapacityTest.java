@@ -78,6 +78,68 @@ class InboxCapacityTest extends EndpointPairFixture {
   }
 
   @Test
+  void holdKeepsOneReadMessageUntilEachClientReleasesIt() {
+    deliverBurst();
+    markAllRead();
+    long heldNumber = listAfter(0).get(0).sequenceNumber();
+    bob.getMessenger().holdMessage("archive", heldNumber);
+    bob.getMessenger().holdMessage("bridge", heldNumber);
+    bob.getMessenger().releaseMessage("archive", heldNumber);
+    deliverAndReadBursts();
+    bob.restart();
+    deliverAndReadBursts();
+
+    assertThat(listAfter(0).get(0).sequenceNumber()).isEqualTo(heldNumber);
+    assertThat(bob.getMessenger().listHolds("bridge", 0, 9)).containsExactly(heldNumber);
+
+    bob.getMessenger().releaseMessage("bridge", heldNumber);
+    deliverBurst();
+
+    assertThat(listAfter(0).get(0).sequenceNumber()).isGreaterThan(heldNumber);
+  }
+
+  @Test
+  void retentionErasesNoMessageThatIsHeldOrFollowsACursor() {
+    deliverBurst();
+    markAllRead();
+    List<Long> numbers = listAfter(0).stream().map(ReceivedMessage::sequenceNumber).toList();
+    bob.getMessenger().holdMessage("bridge", numbers.get(1));
+    bob.getMessenger().setCursor("bridge", numbers.get(BURST_COUNT - 2));
+    bob.getMessenger().setRetentionDays(1);
+    exchangeEnvelopes(4 * 24);
+
+    assertThat(listAfter(0))
+        .map(ReceivedMessage::sequenceNumber)
+        .containsExactly(numbers.get(1), numbers.get(BURST_COUNT - 1));
+
+    bob.getMessenger().deleteCursor("bridge");
+    exchangeEnvelopes(2 * 24);
+
+    assertThat(listAfter(0)).isEmpty();
+  }
+
+  @Test
+  void fullOutboxKeepsADeliveredMessageThatIsHeld() {
+    long heldId = bob.send("alice", TEXT);
+    long otherId = bob.send("alice", TEXT);
+    bob.getMessenger()
+        .holdMessage("bridge", bob.getMessenger().findSentMessage(heldId).sequenceNumber());
+    for (int burst = 0; burst < 4; burst++) {
+      exchangeEnvelopes(RECEIPT_HOURS);
+      for (int index = 0; index < BURST_COUNT / 2; index++) {
+        bob.send("alice", TEXT);
+      }
+    }
+
+    assertThat(bob.getMessenger().findSentMessage(otherId)).isNull();
+    assertThat(bob.getMessenger().findSentMessage(heldId).state()).isEqualTo(State.DELIVERED);
+
+    bob.getMessenger().deleteMessage(heldId);
+
+    assertThat(bob.getMessenger().listHolds("bridge", 0, 9)).isEmpty();
+  }
+
+  @Test
   void cursorCannotPassAMessageThatHasNotArrived() {
     deliverBurst();
     bob.getMessenger().setCursor("bridge", Long.MAX_VALUE);
@@ -132,6 +194,13 @@ class InboxCapacityTest extends EndpointPairFixture {
     }
     bob.fetch(alice.takeEnvelopes());
     return bob.deliveredIds.size() - previousCount;
+  }
+
+  private void deliverAndReadBursts() {
+    for (int burst = 0; burst < 4; burst++) {
+      assertThat(deliverBurst()).isEqualTo(BURST_COUNT);
+      markAllRead();
+    }
   }
 
   private void markAllRead() {

@@ -52,15 +52,15 @@ public final class Bridge implements Closeable {
     BridgeSettings.Sending sending = settings.sending();
     if (sending != null) {
       TaskDirectory reports = TaskDirectory.create(directory.resolve("reports"));
-      DeliveryReporter reporter = new DeliveryReporter(node, sending, reports, log);
+      DeliveryReporter reporter = new DeliveryReporter(node, settings.name(), sending, reports, log);
       server = new SendServer(sending, new MessageSender(node, settings.name(), reporter), log);
-      startThread("reporting deliveries", reporter::sendReports);
+      startThread("following deliveries", reporter::storeOutcomes);
+      startThread("reporting deliveries", reporter::sendReport);
     }
     BridgeSettings.Forwarding forwarding = settings.forwarding();
     if (forwarding != null) {
-      TaskDirectory rejected = TaskDirectory.create(directory.resolve("rejected"));
-      InboxForwarder forwarder =
-          new InboxForwarder(node, settings.name(), forwarding, rejected, log);
+      InboxCursor cursor = new InboxCursor(node, settings.name(), directory);
+      InboxForwarder forwarder = new InboxForwarder(cursor, new ForwardClient(forwarding), log);
       log.logInfo("forwarding the inbox, with the cursor '" + settings.name() + "'");
       startThread("forwarding", forwarder::forwardMessages);
     }

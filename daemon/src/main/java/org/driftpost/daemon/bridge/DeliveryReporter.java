@@ -6,111 +6,191 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import org.driftpost.daemon.bridge.RequestTemplate.RejectedException;
 import org.driftpost.daemon.host.RetryTimer;
-import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.loop.DaemonLog;
+import org.jspecify.annotations.Nullable;
 
-/** Tells the far end, at least once, whether each of its messages was delivered. */
+/**
+ * Tells the far end, at least once, whether each of its messages was delivered. The node holds a
+ * message until one thread has stored its outcome in the task, and another thread reports that. So
+ * an outage of either side changes no outcome.
+ */
 public final class DeliveryReporter {
   public static final List<String> FIELD_NAMES = List.of("id", "to", "state");
 
   /** The pause after a pass, as a multiple of its duration, which bounds the load on the node. */
   private static final int PAUSE_FACTOR = 4;
 
+  /** Bounds the rate of retries during an outage of the far end. */
+  private static final long RETRY_PAUSE_MILLIS = 100;
+
   private static final String DELIVERED = "delivered";
+  private static final String UNCONFIRMED = "unconfirmed";
   private static final String MESSAGE_IDS = "message_ids";
+  private static final String STATE = "state";
 
   private final SharedNode node;
+  private final String holdName;
   private final BridgeSettings.Sending settings;
   private final TaskDirectory pendingReports;
   private final DaemonLog log;
-  private final Set<String> rejectedNames = new HashSet<>();
-  private long lastRetryNanos = System.nanoTime();
+
+  /** The tasks that have an outcome. Guarded by this, as is each change to a task. */
+  private final RetryQueue<String> dueReports = new RetryQueue<>();
 
   DeliveryReporter(
       SharedNode node,
+      String bridgeName,
       BridgeSettings.Sending settings,
       TaskDirectory pendingReports,
       DaemonLog log) {
     this.node = node;
+    holdName = bridgeName + "/reports";
     this.settings = settings;
     this.pendingReports = pendingReports;
     this.log = log;
   }
 
+  /** Returns the name under which the node must hold a message, or null if there are no reports. */
+  @Nullable String findHoldName() {
+    return settings.deliveredReport() != null || settings.failedReport() != null ? holdName : null;
+  }
+
   /** Stores that the far end's message {@code id} has the parts {@code messageIds}. */
   synchronized void addReport(String id, String recipient, List<String> messageIds)
       throws IOException {
-    if (settings.deliveredReport() != null || settings.failedReport() != null) {
+    if (findHoldName() != null) {
+      // The nonce tells a resend's task from that of the failed attempt, which it replaces.
       ObjectNode task = createObject().put("id", id).put("to", recipient);
-      messageIds.forEach(task.putArray(MESSAGE_IDS)::add);
-      pendingReports.putTask(messageIds.get(0), Json.getMapper().writeValueAsBytes(task));
+      messageIds.forEach(task.put("nonce", UUID.randomUUID().toString()).putArray(MESSAGE_IDS)::add);
+      writeTask(messageIds.get(0), task);
     }
   }
 
   /** Makes one pass over the pending reports. Returns false, since no pass leaves work undone. */
-  boolean sendReports() throws IOException {
+  boolean storeOutcomes() throws IOException {
     long startNanos = System.nanoTime();
-    if (startNanos - lastRetryNanos > InboxForwarder.RETRY_INTERVAL_NANOS) {
-      rejectedNames.clear();
-      lastRetryNanos = startNanos;
-    }
     for (String name : pendingReports.listTasks()) {
-      if (rejectedNames.contains(name)) {
-        continue;
-      }
-      try {
-        if (trySendReport(Json.getMapper().readTree(pendingReports.readTask(name)))) {
-          pendingReports.removeTask(name);
-        }
-      } catch (RejectedException e) {
-        rejectedNames.add(name);
-        log.logWarning("the far end rejects delivery reports (" + e.getMessage() + "); retrying");
-      } catch (JsonProcessingException e) {
-        log.logWarning(pendingReports.directory().resolve(name) + " is damaged; delete it");
+      ObjectNode task = findTask(name);
+      if (task != null && task.has(STATE)) {
+        queueReport(name);
+      } else if (task != null) {
+        storeOutcomeIfFinal(name, task);
       }
     }
     RetryTimer.sleep(PAUSE_FACTOR * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     return false;
   }
 
-  /** Returns false while the outcome is open. */
-  private boolean trySendReport(JsonNode task) throws IOException {
+  private void storeOutcomeIfFinal(String name, ObjectNode task) throws IOException {
     String state = DELIVERED;
+    List<Long> heldNumbers = new ArrayList<>();
     for (JsonNode messageId : task.path(MESSAGE_IDS)) {
-      String partState = findState(messageId.asText());
+      List<JsonNode> attempts = SentAttempts.listAttempts(node::callDaemon, messageId.asText());
+      // After a restore, a deletion or the retention, nothing will confirm the message.
+      String partState =
+          attempts.isEmpty() ? UNCONFIRMED : getState(attempts.get(attempts.size() - 1));
       if (partState.equals("queued") || partState.equals("sent")) {
-        return false;
+        return;
       } else if (!partState.equals(DELIVERED)) {
         state = partState;
       }
+      attempts.stream().limit(1).map(InboxCursor::getNumber).forEach(heldNumbers::add);
     }
-    RequestTemplate report =
-        state.equals(DELIVERED) ? settings.deliveredReport() : settings.failedReport();
-    if (report != null) {
-      ObjectNode fields = createObject().put("id", task.path("id").asText());
-      report.send(fields.put("to", task.path("to").asText()).put("state", state));
+    synchronized (this) {
+      if (!task.equals(findTask(name))) {
+        return;
+      }
+      writeTask(name, task.put(STATE, state));
+      queueReport(name);
     }
+    for (long number : heldNumbers) {
+      node.callDaemon(
+          Route.RELEASE_MESSAGE,
+          createObject().put("name", holdName).put("sequence_number", number));
+    }
+  }
+
+  /** The node's state {@code delivered} covers only the members that it has sent the message to. */
+  static String getState(JsonNode message) {
+    String state = message.path(STATE).asText();
+    if (state.equals(DELIVERED) && message.path("refused_count").asInt() > 0) {
+      return "refused";
+    }
+    return state.equals(DELIVERED) && message.path("missed_count").asInt() > 0 ? UNCONFIRMED : state;
+  }
+
+  /** Sends the next report that is due, and returns whether there was one. */
+  boolean sendReport() throws IOException {
+    String name;
+    ObjectNode task;
+    synchronized (this) {
+      name = dueReports.findDueItem();
+      if (name == null) {
+        return false;
+      }
+      task = findTask(name);
+      if (task == null || !task.has(STATE)) {
+        dueReports.remove(name);
+        return true;
+      }
+    }
+    boolean isDelivered = task.path(STATE).asText().equals(DELIVERED);
+    RequestTemplate report = isDelivered ? settings.deliveredReport() : settings.failedReport();
+    try {
+      if (report != null) {
+        report.send(task.deepCopy().retain(FIELD_NAMES));
+      }
+    } catch (IOException e) {
+      if (postponeReport(name)) {
+        log.logWarning(
+            "%s has not accepted the report of the message %s (%s); retrying"
+                .formatted(isDelivered ? "delivered_url" : "failed_url", name, e.getMessage()));
+      } else {
+        RetryTimer.sleep(RETRY_PAUSE_MILLIS);
+      }
+      return true;
+    }
+    removeReport(name, task);
     return true;
   }
 
-  /** After a restore, a deletion or the retention, nothing will confirm the message. */
-  private String findState(String messageId) throws IOException {
+  private synchronized void queueReport(String name) {
+    dueReports.add(name);
+  }
+
+  private synchronized boolean postponeReport(String name) {
+    return dueReports.postpone(name);
+  }
+
+  /** The far end can answer a failure with a resend, before it responds to the report. */
+  private synchronized void removeReport(String name, ObjectNode reportedTask) throws IOException {
+    dueReports.remove(name);
+    if (reportedTask.equals(findTask(name))) {
+      pendingReports.removeTask(name);
+    }
+  }
+
+  private void writeTask(String name, ObjectNode task) throws IOException {
+    pendingReports.putTask(name, Json.getMapper().writeValueAsBytes(task));
+  }
+
+  /** Returns null if the task is finished or damaged. */
+  private synchronized @Nullable ObjectNode findTask(String name) throws IOException {
+    if (!pendingReports.hasTask(name)) {
+      return null;
+    }
     try {
-      JsonNode messages = node.callDaemon(Route.LIST_OUTBOX, createObject().put("id", messageId));
-      return messages.path(0).path("state").asText();
-    } catch (ApiError e) {
-      if (e.getCode().equals("unknown_message")) {
-        return "unconfirmed";
-      }
-      throw e;
+      return Json.getMapper().readValue(pendingReports.readTask(name), ObjectNode.class);
+    } catch (JsonProcessingException e) {
+      log.logWarning(pendingReports.directory().resolve(name) + " is damaged; delete it");
+      return null;
     }
   }
 }

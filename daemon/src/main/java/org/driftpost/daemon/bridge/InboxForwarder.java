@@ -1,173 +1,252 @@
 package org.driftpost.daemon.bridge;
 
-import static org.driftpost.host.api.Json.createObject;
+import static org.driftpost.daemon.bridge.InboxCursor.getNumber;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.daemon.bridge.RequestTemplate.RejectedException;
-import org.driftpost.daemon.host.RetryTimer;
-import org.driftpost.host.api.ApiError;
-import org.driftpost.host.api.Route;
+import org.driftpost.daemon.bridge.RequestTemplate.UnreachableException;
 import org.driftpost.host.loop.DaemonLog;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Hands each message of the inbox to the far end, at least once and in the order of delivery. The
- * inbox is the queue: the named cursor passes a message once the far end has accepted it, or once
- * it is recorded as rejected. Only an accepted one is marked read, which lets a full inbox erase
- * it.
+ * Hands each message of the inbox to the far end, at least once: alarms first, and the others in
+ * the order of delivery. An outage keeps that order. A message that is rejected, or that fails
+ * while a later one is accepted, is held and retried apart from the others.
  */
 final class InboxForwarder {
-  static final long RETRY_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
-
   private static final int PAGE_MESSAGE_COUNT = 100;
+  private static final long ALARM_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long HELD_RETRY_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long RETRY_SLICE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private record RecentText(String id, long nanos) {}
+  /** How long the next message must fail before later ones are tried. */
+  private static final long PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final SharedNode node;
-  private final String cursorName;
-  private final BridgeSettings.Forwarding settings;
-  private final TaskDirectory rejectedMessages;
+  /** The failures of the message after the cursor. */
+  private static final class Stall {
+    final long number;
+    long startNanos = System.nanoTime();
+    long lastProbeNumber;
+    long probeCount;
+
+    Stall(long number) {
+      this.number = number;
+      lastProbeNumber = number;
+    }
+  }
+
+  private final InboxCursor cursor;
+  private final ForwardClient client;
   private final DaemonLog log;
-  private final long startNanos = System.nanoTime();
 
-  /** By sender and text, oldest first. */
-  private final Map<List<String>, RecentText> recentTexts = new LinkedHashMap<>();
+  private final RetryQueue<Long> alarms = new RetryQueue<>();
 
-  private final Deque<String> dueRetries = new ArrayDeque<>();
-  private long nextRetryNanos = startNanos;
+  /** Every alarm between the cursor and this number has been queued. */
+  private long scannedNumber;
 
-  InboxForwarder(
-      SharedNode node,
-      String cursorName,
-      BridgeSettings.Forwarding settings,
-      TaskDirectory rejectedMessages,
-      DaemonLog log) {
-    this.node = node;
-    this.cursorName = cursorName;
-    this.settings = settings;
-    this.rejectedMessages = rejectedMessages;
+  private long nextScanNanos = System.nanoTime();
+
+  private final Deque<Long> dueHeldNumbers = new ArrayDeque<>();
+  private long nextHeldRetryNanos = System.nanoTime();
+
+  private @Nullable Stall stall;
+
+  /** Has the backoff of the stalled message. */
+  private final RetryQueue<Long> stalledNumbers = new RetryQueue<>();
+
+  /** The latest accepted probe. An earlier message has lost its turn, so one failure holds it. */
+  private long acceptedProbeNumber;
+
+  InboxForwarder(InboxCursor cursor, ForwardClient client, DaemonLog log) {
+    this.cursor = cursor;
+    this.client = client;
     this.log = log;
   }
 
-  /** Forwards one page and some rejected messages. Returns whether more may be waiting. */
+  /** Forwards the alarms, one page and some held messages. Returns whether more may be waiting. */
   boolean forwardMessages() throws IOException {
-    retryRejectedMessages();
-    JsonNode page = listMessages(readCursor(), PAGE_MESSAGE_COUNT);
-    for (JsonNode message : page) {
-      long sequenceNumber = message.path("sequence_number").asLong();
-      if (!tryForward(message)) {
-        rejectedMessages.putTask(String.format(Locale.ROOT, "%016d", sequenceNumber), new byte[0]);
-      }
-      storeCursor(sequenceNumber);
+    if (cursor.reloadPosition()) {
+      scannedNumber = 0;
+      acceptedProbeNumber = 0;
+      nextHeldRetryNanos = System.nanoTime();
+      endStall();
     }
-    return !page.isEmpty() || !dueRetries.isEmpty();
-  }
-
-  /** Works for a bounded time, so that many rejected messages do not delay a new one. */
-  private void retryRejectedMessages() throws IOException {
-    long sliceStartNanos = System.nanoTime();
-    if (dueRetries.isEmpty() && sliceStartNanos - nextRetryNanos >= 0) {
-      dueRetries.addAll(rejectedMessages.listTasks());
-      nextRetryNanos = sliceStartNanos + RETRY_INTERVAL_NANOS;
-    }
-    while (!dueRetries.isEmpty() && System.nanoTime() - sliceStartNanos < RETRY_SLICE_NANOS) {
-      retryMessage(dueRetries.element());
-      dueRetries.remove();
-      nextRetryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
-    }
-  }
-
-  private void retryMessage(String taskName) throws IOException {
-    long sequenceNumber = Long.parseLong(taskName);
-    JsonNode message = listMessages(sequenceNumber - 1, 1).path(0);
-    if (message.path("sequence_number").asLong() != sequenceNumber) {
-      log.logInfo("gave up the rejected message " + sequenceNumber + ", which has left the inbox");
-      rejectedMessages.removeTask(taskName);
-    } else if (tryForward(message)) {
-      rejectedMessages.removeTask(taskName);
-    }
-  }
-
-  /** Returns false if the far end rejects this message, and throws if it takes none. */
-  private boolean tryForward(JsonNode message) throws IOException {
-    ObjectNode fields = MessageFields.convertMessage(message);
-    List<String> key = List.of(fields.path("from").asText(), fields.path("text").asText());
-    String id = fields.path("id").asText();
-    awaitSameTextDelay(key, id);
-    try {
-      settings.request().send(fields);
-      // Before the cursor moves, since after a kill nothing would return to this message.
-      markRead(message);
-      return true;
-    } catch (RejectedException e) {
-      log.logWarning(
-          "forward_url rejects messages (%s); they stay unread, and are retried. %s lists their sequence numbers"
-              .formatted(e.getMessage(), rejectedMessages.directory()));
+    if (stall != null && stalledNumbers.findDueItem() == null) {
+      forwardAlarms();
+      retryHeldMessages();
       return false;
-    } finally {
-      recentTexts.remove(key);
-      recentTexts.put(key, new RecentText(id, System.nanoTime()));
+    }
+    if (stall != null) {
+      // If the outage has ended, they go first.
+      alarms.cancelDelays();
+    }
+    JsonNode page = cursor.listMessages(cursor.getPosition(), PAGE_MESSAGE_COUNT);
+    forwardAlarms();
+    retryHeldMessages();
+    for (JsonNode message : page) {
+      forwardAlarmsIfDue();
+      if (!tryForwardNext(message) || !cursor.tryAdvance(getNumber(message))) {
+        return false;
+      }
+    }
+    endStall();
+    return !page.isEmpty() || !dueHeldNumbers.isEmpty();
+  }
+
+  /** Returns whether the cursor may pass the message, which is the next one. */
+  private boolean tryForwardNext(JsonNode message) throws IOException {
+    long number = getNumber(message);
+    IOException failure = cursor.isAcceptedAhead(number) ? null : forwardMessage(message, true);
+    if (failure != null) {
+      boolean concernsMessage =
+          failure instanceof RejectedException
+              || (number < acceptedProbeNumber && !(failure instanceof UnreachableException));
+      if (!concernsMessage) {
+        handleStall(number, failure);
+        return false;
+      }
+      cursor.holdMessage(number);
+      log.logWarning(
+          "forward_url rejects the message %s (%s); it is kept, and retried each minute"
+              .formatted(number, failure.getMessage()));
+    } else if (stall != null) {
+      log.logInfo("forwarding has resumed");
+    }
+    endStall();
+    return true;
+  }
+
+  private void handleStall(long number, IOException failure) throws IOException {
+    log.logWarning(
+        "forwarding is paused at the message %s, and will be retried: %s"
+            .formatted(number, failure.getMessage()));
+    Stall current = stall;
+    if (current == null || current.number != number) {
+      endStall();
+      current = new Stall(number);
+      stall = current;
+      stalledNumbers.add(number);
+    }
+    if (failure instanceof UnreachableException) {
+      current.startNanos = System.nanoTime();
+    }
+    if (System.nanoTime() - current.startNanos >= PROBE_DELAY_NANOS && tryProbe(current)) {
+      endStall();
+    } else {
+      stalledNumbers.postpone(number);
+    }
+  }
+
+  private void endStall() {
+    if (stall != null) {
+      stalledNumbers.remove(stall.number);
+      stall = null;
     }
   }
 
   /**
-   * RapidPro drops a text that repeats its sender's last one within 4 s, which a backlog would
-   * cause. The previous run's texts are unknown, so the first message waits too.
+   * Returns whether the far end accepts a later message, which no status code can tell. Probes
+   * alternate between the following messages and the newest, so that a run of failing ones ends.
    */
-  private void awaitSameTextDelay(List<String> key, String id) throws IOException {
-    long delayNanos = settings.sameTextDelay().toNanos();
-    long nowNanos = System.nanoTime();
-    var oldest = recentTexts.values().iterator();
-    while (oldest.hasNext() && nowNanos - oldest.next().nanos() > delayNanos) {
-      oldest.remove();
+  private boolean tryProbe(Stall current) throws IOException {
+    forwardAlarmsIfDue();
+    JsonNode probe = null;
+    if (current.probeCount++ % 2 == 1) {
+      JsonNode newest = cursor.findNewestMessage();
+      probe = getNumber(newest) > current.number ? newest : null;
     }
-    RecentText recent = recentTexts.get(key);
-    long sinceNanos = recent == null || recent.id().equals(id) ? startNanos : recent.nanos();
-    RetryTimer.sleep(
-        Math.max(0, TimeUnit.NANOSECONDS.toMillis(sinceNanos + delayNanos - nowNanos)));
+    if (probe == null) {
+      probe = cursor.listMessages(current.lastProbeNumber, 1).get(0);
+      current.lastProbeNumber = probe == null ? current.number : getNumber(probe);
+    }
+    // An accepted message counts without a request: the order is broken already.
+    if (probe == null
+        || !(cursor.isAcceptedAhead(getNumber(probe)) || forwardMessage(probe, false) == null)) {
+      return false;
+    }
+    acceptedProbeNumber = getNumber(probe);
+    return true;
   }
 
-  private JsonNode listMessages(long afterNumber, int maxCount) throws IOException {
-    ObjectNode query = createObject().put("after", afterNumber).put("limit", maxCount);
-    return node.callDaemon(Route.LIST_INBOX, query.put("include_possible_duplicates", true));
+  private void forwardAlarmsIfDue() throws IOException {
+    if (System.nanoTime() - nextScanNanos >= 0) {
+      forwardAlarms();
+    }
   }
 
-  /** Reads it for each page, so that {@code cursor set} and a restore take effect. */
-  private long readCursor() throws IOException {
-    for (JsonNode cursor : node.callDaemon(Route.LIST_CURSORS, createObject())) {
-      if (cursor.path("name").asText().equals(cursorName)) {
-        return cursor.path("sequence_number").asLong();
+  /** Works for a bounded time, so that failing alarms do not stop the other messages. */
+  private void forwardAlarms() throws IOException {
+    queueNewAlarms();
+    long sliceStartNanos = System.nanoTime();
+    boolean hasFailed = false;
+    for (Long number = alarms.findDueItem();
+        number != null && !(hasFailed && System.nanoTime() - sliceStartNanos > RETRY_SLICE_NANOS);
+        number = alarms.findDueItem()) {
+      JsonNode alarm = cursor.findMessage(number);
+      IOException failure = alarm == null ? null : forwardMessage(alarm, false);
+      if (failure == null) {
+        alarms.remove(number);
+      } else {
+        hasFailed = true;
+        if (alarms.postpone(number)) {
+          log.logWarning(
+              "forward_url has not accepted the alarm %s (%s); retrying"
+                  .formatted(number, failure.getMessage()));
+        }
       }
     }
-    storeCursor(0);
-    return 0;
+    nextScanNanos = System.nanoTime() + ALARM_SCAN_INTERVAL_NANOS;
   }
 
-  private void storeCursor(long sequenceNumber) throws IOException {
-    node.callDaemon(
-        Route.SET_CURSOR,
-        createObject().put("name", cursorName).put("sequence_number", sequenceNumber));
-  }
-
-  private void markRead(JsonNode message) throws IOException {
-    ObjectNode request = createObject().put("contact_id", message.path("contact_id").asText());
-    request.putArray("ids").add(message.path("id"));
-    try {
-      node.callDaemon(Route.MARK_READ, request);
-    } catch (ApiError e) {
-      // A deletion or damage has taken the contact's record. That must not stop later messages.
-      if (!e.getCode().equals("unknown_contact")) {
-        throw e;
+  private void queueNewAlarms() throws IOException {
+    scannedNumber = Math.max(scannedNumber, cursor.getPosition());
+    JsonNode page;
+    do {
+      page = cursor.listMessages(scannedNumber, PAGE_MESSAGE_COUNT);
+      for (JsonNode message : page) {
+        scannedNumber = getNumber(message);
+        if (message.path("alarm").asBoolean() && !cursor.isAcceptedAhead(scannedNumber)) {
+          alarms.add(scannedNumber);
+        }
       }
+    } while (page.size() == PAGE_MESSAGE_COUNT);
+  }
+
+  /** Works for a bounded time, so that many held messages do not delay a new one. */
+  private void retryHeldMessages() throws IOException {
+    long sliceStartNanos = System.nanoTime();
+    if (dueHeldNumbers.isEmpty() && sliceStartNanos - nextHeldRetryNanos >= 0) {
+      dueHeldNumbers.addAll(cursor.loadHeldNumbers());
+      nextHeldRetryNanos = sliceStartNanos + HELD_RETRY_INTERVAL_NANOS;
     }
+    while (!dueHeldNumbers.isEmpty() && System.nanoTime() - sliceStartNanos < RETRY_SLICE_NANOS) {
+      long number = dueHeldNumbers.remove();
+      JsonNode message = cursor.findMessage(number);
+      if (message == null) {
+        log.logInfo("gave up the rejected message " + number + ", which has left the inbox");
+        cursor.releaseMessage(number);
+      } else if (number <= cursor.getPosition()) {
+        forwardMessage(message, false);
+      }
+      nextHeldRetryNanos = System.nanoTime() + HELD_RETRY_INTERVAL_NANOS;
+    }
+  }
+
+  /** Returns null once the acceptance is stored, and otherwise the request's failure. */
+  private @Nullable IOException forwardMessage(JsonNode message, boolean isNext)
+      throws IOException {
+    IOException failure = client.sendMessage(message);
+    if (failure == null) {
+      alarms.remove(getNumber(message));
+      if (message.path("alarm").asBoolean()) {
+        dueHeldNumbers.remove(getNumber(message));
+      }
+      cursor.markAccepted(message, isNext);
+    }
+    return failure;
   }
 }

@@ -8,11 +8,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.host.api.Route;
 
-/** Puts a far end's message into the outbox. A repeat with the same {@code id} adds nothing. */
+/**
+ * Puts a far end's message into the outbox. A repeat with the same {@code id} adds nothing, unless
+ * the message has failed.
+ */
 record MessageSender(SharedNode node, String bridgeName, DeliveryReporter reporter) {
   private static final int MAX_PART_COUNT = 10;
   private static final int MAX_ID_LENGTH = 128;
@@ -34,38 +38,46 @@ record MessageSender(SharedNode node, String bridgeName, DeliveryReporter report
         TextSplitter.splitText(
             parameters.getValue("text"), "true".equals(urgent) ? 1 : MAX_PART_COUNT);
     ObjectNode request = createObject().put("urgent", urgent);
-    request.put("ttl_seconds", parameters.findValue("ttl_seconds"));
-    String key = "bridge\n" + bridgeName + "\n" + (id == null ? UUID.randomUUID() : id);
-    List<String> messageIds =
-        node.callNode(client -> sendTo(client, recipient, request, key, parts));
+    parts.forEach(request.putArray("texts")::add);
+    request.put("ttl_seconds", parameters.findTtlSeconds());
+    request.put("hold", id == null ? null : reporter.findHoldName());
+    request.put(
+        "idempotency_key", "bridge\n" + bridgeName + "\n" + (id == null ? UUID.randomUUID() : id));
+    if (recipient.matches(MessageFields.ID_PREFIX + "\\p{XDigit}{16}")) {
+      request.put("contact_id", recipient.substring(MessageFields.ID_PREFIX.length()));
+    } else {
+      request.put("address", recipient);
+    }
+    List<String> messageIds = node.callNode(client -> sendParts(client, request));
     if (id != null) {
       reporter.addReport(id, recipient, messageIds);
     }
     return messageIds;
   }
 
-  /** A staff ID precedes a name, since a reply must reach the sender of {@code from}. */
-  private static List<String> sendTo(
-      NodeClient client, String recipient, ObjectNode request, String key, List<String> parts)
-      throws IOException {
-    if (recipient.matches(MessageFields.ID_PREFIX + "\\p{XDigit}{16}")) {
-      String contactId = recipient.substring(MessageFields.ID_PREFIX.length());
-      return sendParts(client, request.put("contact_id", contactId), key, parts);
-    }
-    return sendParts(client, request.put("address", recipient), key, parts);
-  }
-
-  private static List<String> sendParts(
-      NodeClient client, ObjectNode request, String key, List<String> parts) throws IOException {
+  /** The node stores all parts or none. A split list has one message for each of its own parts. */
+  private static List<String> sendParts(NodeClient client, ObjectNode request) throws IOException {
     List<String> messageIds = new ArrayList<>();
-    for (int index = 0; index < parts.size(); index++) {
-      request.put("text", parts.get(index)).put("idempotency_key", key + "\n" + index);
-      JsonNode result = client.execute(Route.SEND_MESSAGE, request);
-      // A split list has one message for each of its own parts.
-      for (JsonNode message : result.has("parts") ? result.get("parts") : List.of(result)) {
-        messageIds.add(message.path("id").asText());
-      }
+    for (JsonNode part : client.execute(Route.SEND_MESSAGE, request).path("parts")) {
+      String messageId = part.path("id").asText();
+      messageIds.add(messageId);
+      resendIfFailed(client, messageId, request.path("ttl_seconds"));
     }
     return messageIds;
+  }
+
+  /** A resend keeps the message's identity, so a recipient that has it shows no second one. */
+  private static void resendIfFailed(NodeClient client, String messageId, JsonNode ttlSeconds)
+      throws IOException {
+    for (JsonNode attempt : SentAttempts.listAttempts(client::execute, messageId)) {
+      boolean hasFailed =
+          attempt.path("can_resend").asBoolean()
+              || !List.of("queued", "sent", "delivered").contains(attempt.path("state").asText());
+      if (hasFailed && !attempt.path("resent").asBoolean()) {
+        ObjectNode request = createObject().put("id", attempt.path("id").asText());
+        request.put("ttl_seconds", ttlSeconds.asText(String.valueOf(Messenger.DEFAULT_TTL_SECONDS)));
+        client.execute(Route.RESEND_MESSAGES, request);
+      }
+    }
   }
 }

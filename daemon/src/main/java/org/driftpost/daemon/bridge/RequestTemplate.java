@@ -6,14 +6,23 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,8 +49,17 @@ public record RequestTemplate(
   private static final int TIMEOUT_MILLIS = 30_000;
   private static final int MAX_RESPONSE_BYTES = 16 * 1024;
 
-  /** These can concern one message only. Any other failure concerns all messages. */
+  /** These usually concern one message only. Any other failure may be an outage. */
   private static final Set<Integer> REJECTION_STATUS_CODES = Set.of(400, 409, 413, 414, 422, 500);
+
+  /** A read timeout bounds only one read, so the caller waits for another thread. */
+  private static final ExecutorService REQUEST_EXECUTOR =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "request to the far end");
+            thread.setDaemon(true);
+            return thread;
+          });
 
   public enum Method {
     GET,
@@ -55,6 +73,15 @@ public record RequestTemplate(
 
     RejectedException(String message) {
       super(message);
+    }
+  }
+
+  /** There was no connection, so the failure does not concern this message. */
+  static final class UnreachableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnreachableException(IOException cause) {
+      super(cause.toString(), cause);
     }
   }
 
@@ -96,26 +123,65 @@ public record RequestTemplate(
       throw new MalformedDataException(urlKey + " is not a URL: " + e.getReason());
     }
     boolean isPlain = "http".equalsIgnoreCase(uri.getScheme());
+    String authority = Objects.requireNonNullElse(uri.getRawAuthority(), "");
+    // URI has no host if it has an underscore, as the name of a container can.
+    boolean hasUnderscore = uri.getHost() == null && authority.matches("[\\w.-]*_[\\w.-]*(:\\d+)?");
     checkCondition(
-        (isPlain || "https".equalsIgnoreCase(uri.getScheme())) && uri.getHost() != null,
-        urlKey + " must start with https://HOST or http://HOST");
-    checkCondition(
-        uri.getUserInfo() == null,
+        !authority.contains("@"),
         urlKey + " must not have a user name; give an Authorization header instead");
     checkCondition(
-        !isPlain || allowsPlainHttp || LOOPBACK_HOST.matcher(uri.getHost()).matches(),
+        (isPlain || "https".equalsIgnoreCase(uri.getScheme()))
+            && (uri.getHost() != null || hasUnderscore),
+        urlKey + " must start with https://HOST or http://HOST");
+    checkCondition(
+        isPlain || !hasUnderscore,
+        urlKey + " has an underscore in its host, which a TLS certificate's name cannot have");
+    checkCondition(
+        !isPlain || allowsPlainHttp || (!hasUnderscore && LOOPBACK_HOST.matcher(uri.getHost()).matches()),
         urlKey + " would leave this host unencrypted; use https, or set allow_plain_http = true");
   }
 
   /** Returns once the far end has accepted the request. No exception's text holds a field. */
   void send(JsonNode fields) throws IOException {
+    send(fields, TIMEOUT_MILLIS);
+  }
+
+  /** {@code timeoutMillis} bounds the whole request. */
+  void send(JsonNode fields, int timeoutMillis) throws IOException {
+    HttpURLConnection connection = createConnection(fields);
+    connection.setConnectTimeout(timeoutMillis);
+    connection.setReadTimeout(timeoutMillis);
+    Future<?> exchange =
+        REQUEST_EXECUTOR.submit(
+            () -> {
+              runExchange(connection, fields);
+              return null;
+            });
+    try {
+      exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause
+          ? cause
+          : new IOException(String.valueOf(e.getCause()).split(":", 2)[0], e);
+    } catch (TimeoutException e) {
+      throw new SocketTimeoutException("no complete response in " + timeoutMillis + " ms");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the bridge is stopping");
+    } finally {
+      if (exchange.cancel(true)) {
+        // This can wait for the read in progress.
+        REQUEST_EXECUTOR.execute(connection::disconnect);
+      }
+    }
+  }
+
+  private HttpURLConnection createConnection(JsonNode fields) throws IOException {
     URI uri = URI.create(expand(url, fields, RequestTemplate::encodePercent));
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     connection.setRequestMethod(method.name());
     // A redirect would take the text and the credentials to a host that nobody has configured.
     connection.setInstanceFollowRedirects(false);
-    connection.setConnectTimeout(TIMEOUT_MILLIS);
-    connection.setReadTimeout(TIMEOUT_MILLIS);
     connection.setRequestProperty("Accept", "*/*");
     if (method != Method.GET) {
       connection.setRequestProperty(
@@ -126,8 +192,17 @@ public record RequestTemplate(
       connection.setRequestProperty(
           parts[0], expand(parts[1], fields, RequestTemplate::encodePercent));
     }
+    connection.setDoOutput(method != Method.GET);
+    return connection;
+  }
+
+  private void runExchange(HttpURLConnection connection, JsonNode fields) throws IOException {
+    try {
+      connection.connect();
+    } catch (IOException e) {
+      throw new UnreachableException(e);
+    }
     if (method != Method.GET) {
-      connection.setDoOutput(true);
       try (OutputStream output = connection.getOutputStream()) {
         output.write(formatBody(fields).getBytes(UTF_8));
       }
@@ -145,8 +220,13 @@ public record RequestTemplate(
           : new IOException(problem);
     }
     try (InputStream input = connection.getInputStream()) {
-      if (!new String(input.readNBytes(MAX_RESPONSE_BYTES), UTF_8).contains(successText)) {
-        throw new RejectedException("HTTP status " + statusCode + " without success_text");
+      byte[] response = new byte[MAX_RESPONSE_BYTES];
+      for (int length = 0; !new String(response, 0, length, UTF_8).contains(successText); ) {
+        int readCount = input.read(response, length, response.length - length);
+        if (readCount <= 0 || Thread.currentThread().isInterrupted()) {
+          throw new RejectedException("HTTP status " + statusCode + " without success_text");
+        }
+        length += readCount;
       }
     }
   }

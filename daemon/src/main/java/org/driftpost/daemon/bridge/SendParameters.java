@@ -12,6 +12,8 @@ import java.nio.charset.Charset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.host.api.Json;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendParameters {
   private static final List<String> NAMES =
-      List.of("to", "text", "id", "charset", "ttl_seconds", "urgent");
+      List.of("to", "text", "id", "charset", "ttl_seconds", "validity", "urgent");
 
   private final Map<String, byte[]> valuesByName = new HashMap<>();
+
+  /** A JSON string is Unicode already, so {@code charset} does not apply to it. */
+  private boolean isTextFromJson;
 
   void addForm(byte[] form) {
     for (String pair : new String(form, ISO_8859_1).split("&", -1)) {
@@ -52,6 +57,7 @@ final class SendParameters {
       }
       putValue(name, value.asText("").getBytes(UTF_8));
     }
+    isTextFromJson = !object.path("text").asText("").isEmpty();
   }
 
   private void putValue(String name, byte[] value) {
@@ -66,7 +72,7 @@ final class SendParameters {
     if (value == null) {
       return null;
     }
-    Charset charset = name.equals("text") ? getTextCharset() : UTF_8;
+    Charset charset = name.equals("text") && !isTextFromJson ? getTextCharset() : UTF_8;
     try {
       return charset.newDecoder().decode(ByteBuffer.wrap(value)).toString();
     } catch (CharacterCodingException e) {
@@ -80,6 +86,20 @@ final class SendParameters {
       throw new MalformedDataException("parameter '" + name + "' is missing");
     }
     return value;
+  }
+
+  /** Kannel's {@code validity} has the remaining minutes, rounded down. */
+  @Nullable String findTtlSeconds() {
+    String ttlSeconds = findValue("ttl_seconds");
+    String validity = findValue("validity");
+    if (ttlSeconds != null || validity == null) {
+      return ttlSeconds;
+    }
+    if (!validity.matches("\\d{1,9}")) {
+      throw new MalformedDataException("parameter 'validity' must be a number of minutes");
+    }
+    long seconds = TimeUnit.MINUTES.toSeconds(Math.max(1, Long.parseLong(validity)));
+    return String.valueOf(Math.min(seconds, Messenger.MAX_TTL_SECONDS));
   }
 
   private Charset getTextCharset() {

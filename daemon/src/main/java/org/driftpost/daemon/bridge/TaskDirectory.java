@@ -19,6 +19,10 @@ record TaskDirectory(Path directory) {
     PrivateFiles.replaceFile(directory.resolve(name), content);
   }
 
+  boolean hasTask(String name) {
+    return Files.exists(directory.resolve(name));
+  }
+
   byte[] readTask(String name) throws IOException {
     return Files.readAllBytes(directory.resolve(name));
   }

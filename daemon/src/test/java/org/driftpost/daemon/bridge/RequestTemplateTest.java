@@ -9,11 +9,13 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.net.URLDecoder;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.driftpost.daemon.bridge.RequestTemplate.Method;
 import org.driftpost.daemon.bridge.RequestTemplate.RejectedException;
+import org.driftpost.daemon.host.RetryTimer;
 import org.driftpost.host.api.Json;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +94,36 @@ class RequestTemplateTest {
   void responseWithoutTheSuccessTextIsARejection() {
     assertThatThrownBy(() -> createTemplate("Stored.").send(FIELDS))
         .isInstanceOf(RejectedException.class);
+  }
+
+  @Test
+  void timeoutBoundsAResponseThatNeverEnds() {
+    server.createContext(
+        "/endless",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          while (true) {
+            exchange.getResponseBody().write(' ');
+            exchange.getResponseBody().flush();
+            RetryTimer.sleep(50);
+          }
+        });
+    RequestTemplate template =
+        new RequestTemplate(Method.POST, url + "endless", List.of(), null, "Stored.");
+
+    assertThatThrownBy(() -> template.send(FIELDS, 500)).isInstanceOf(SocketTimeoutException.class);
+  }
+
+  @Test
+  void hostWithAnUnderscoreIsValidOnlyWithoutTls() {
+    new RequestTemplate(Method.POST, "http://courier_1:8080/in", List.of(), null, "")
+        .validate("url", MessageFields.NAMES, true);
+
+    assertThatThrownBy(
+            () ->
+                new RequestTemplate(Method.POST, "https://courier_1/in", List.of(), null, "")
+                    .validate("url", MessageFields.NAMES, true))
+        .hasMessageContaining("underscore");
   }
 
   private RequestTemplate createTemplate(String successText) {

@@ -25,6 +25,31 @@ class TextSplitterTest {
         .noneMatch(part -> Character.isLowSurrogate(part.charAt(0)));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"10-15", "2.5mg", "https://example.org/a-b", "+977-1-555"})
+  void tokenAtTheLimitStaysWhole(String token) {
+    for (int length = 200; length < 231; length++) {
+      assertThat(TextSplitter.splitText("x".repeat(length) + " " + token + " end".repeat(9), 10))
+          .anyMatch(part -> part.contains(token));
+    }
+  }
+
+  @Test
+  void emojiSequenceStaysWhole() {
+    String nurse = "\ud83d\udc69\ud83c\udffd\u200d\u2695\ufe0f";
+
+    assertThat(TextSplitter.splitText(nurse.repeat(60), 10))
+        .allMatch(part -> part.replace(nurse, "").isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\u00a0", "\u200b", "\ufeff"})
+  void invisibleCharactersGiveNoBlankPart(String blank) {
+    assertThat(TextSplitter.splitText("x".repeat(229) + "\n" + blank, 10)).hasSize(1);
+    assertThat(TextSplitter.splitText("a " + blank.repeat(900) + "b", 10))
+        .noneMatch(MessageText::isBlank);
+  }
+
   @Test
   void longWhiteSpaceGivesNoBlankPart() {
     assertThat(TextSplitter.splitText("a" + " ".repeat(900) + "b" + " ".repeat(900), 10))

@@ -1,5 +1,6 @@
 package org.driftpost.host.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.driftpost.host.api.JsonViews.formatId;
 import static org.driftpost.host.api.JsonViews.toArray;
 
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** The operations on single messages, the inbox and the outbox, for one request. */
 record MessageHandlers(Messenger messenger, Parameters parameters) {
   private static final int DEFAULT_RECEIVE_LIMIT = 1000;
+  private static final int MAX_TEXT_COUNT = 10;
 
   /** The refusals of a resend that concern only its message or its recipient. */
   private static final List<String> UNSENDABLE_CODES =
@@ -61,29 +63,74 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
       return new MessageHandlers(messenger, StaffHandlers.resolveAddress(messenger, parameters))
           .sendMessage();
     }
-    String text = parameters.getText("text");
+    List<String> texts = getTexts();
     int ttlSeconds =
         parameters.getCount(
             "ttl_seconds", Messenger.MAX_TTL_SECONDS, Messenger.DEFAULT_TTL_SECONDS);
     String key = parameters.getIdempotencyKey();
     List<String> partNames = listPartNames();
-    if (partNames.isEmpty()) {
-      return sendTo(
-          parameters.has("staff_id")
-              ? StaffHandlers.getWorker(messenger, parameters)
-              : parameters.getContact(messenger, "to", "contact_id"),
-          text,
-          ttlSeconds,
-          key);
+    if (partNames.isEmpty() && !parameters.has("texts") && !parameters.has("hold")) {
+      return sendTo(getRecipient(), texts.get(0), ttlSeconds, key);
+    }
+    List<Contact> recipients = new ArrayList<>();
+    partNames.forEach(name -> recipients.add(Parameters.findContactByName(messenger, name)));
+    if (recipients.isEmpty()) {
+      recipients.add(getRecipient());
     }
     ArrayNode parts = Json.createArray();
     messenger.runAsOneMessage(
         () -> {
-          for (String name : partNames) {
-            parts.add(sendTo(Parameters.findContactByName(messenger, name), text, ttlSeconds, key));
+          for (int index = 0; index < texts.size(); index++) {
+            String textKey = key != null && parameters.has("texts") ? getPartKey(key, texts, index) : key;
+            for (Contact recipient : recipients) {
+              parts.add(sendTo(recipient, texts.get(index), ttlSeconds, textKey));
+            }
+          }
+          if (parameters.has("hold")) {
+            parts.forEach(this::holdMessage);
           }
         });
-    return parts.get(0).<ObjectNode>deepCopy().set("parts", parts);
+    ObjectNode result = parts.get(0).deepCopy();
+    return partNames.isEmpty() && !parameters.has("texts") ? result : result.set("parts", parts);
+  }
+
+  /** Validates each text, so that none is stored before another one is refused. */
+  private List<String> getTexts() {
+    if (!parameters.has("texts")) {
+      return List.of(parameters.getText("text"));
+    }
+    parameters.checkExclusive("text", "texts");
+    List<String> texts = parameters.getTexts("texts");
+    boolean isUrgent = parameters.getFlag("urgent");
+    if (texts.isEmpty()
+        || texts.size() > (isUrgent ? 1 : MAX_TEXT_COUNT)
+        || parameters.getFlag("alarm")
+        || !texts.stream().allMatch(UTF_8.newEncoder()::canEncode)) {
+      throw new MalformedDataException(
+          "parameter 'texts' must have 1 to "
+              + MAX_TEXT_COUNT
+              + " strings of valid Unicode, or one with 'urgent', and excludes 'alarm'");
+    }
+    texts.forEach(MessageText::encodeForSending);
+    return texts;
+  }
+
+  /** Covers all {@code texts}, since another request with {@code key} can share one of them. */
+  private static String getPartKey(String key, List<String> texts, int index) {
+    return key + "\n" + index + (texts.size() == 1 ? "" : "\0" + String.join("\0", texts));
+  }
+
+  private Contact getRecipient() {
+    return parameters.has("staff_id")
+        ? StaffHandlers.getWorker(messenger, parameters)
+        : parameters.getContact(messenger, "to", "contact_id");
+  }
+
+  private void holdMessage(JsonNode sent) {
+    long id = new Parameters((ObjectNode) sent).getId("id");
+    messenger.holdMessage(
+        parameters.getText("hold"),
+        Objects.requireNonNull(messenger.findSentMessage(id)).sequenceNumber());
   }
 
   /** Returns the parts of the office's split list that {@code to} names, or none. */
@@ -245,7 +292,8 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   }
 
   private ObjectNode resendMessage(SentMessage original) {
-    return describeSend(messenger.resendMessage(original.id()), original.to());
+    int ttlSeconds = parameters.getCount("ttl_seconds", Messenger.MAX_TTL_SECONDS, 0);
+    return describeSend(messenger.resendMessage(original.id(), ttlSeconds), original.to());
   }
 
   private SentMessage findSentMessage() {

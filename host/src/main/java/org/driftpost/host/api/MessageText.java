@@ -27,7 +27,7 @@ public final class MessageText {
 
   /** Encodes a text to send, or refuses it if it is blank or does not fit. */
   static byte[] encodeForSending(String text) {
-    if (BLANK.matcher(text).matches()) {
+    if (isBlank(text)) {
       throw new RefusedException("text_blank", "the text is blank");
     }
     byte[] bytes = encode(text);
@@ -36,6 +36,11 @@ public final class MessageText {
       throw new RefusedException("text_too_long", problem + Messenger.MAX_MESSAGE_BYTES);
     }
     return bytes;
+  }
+
+  /** Returns whether {@code text} has only white space and invisible separators. */
+  public static boolean isBlank(String text) {
+    return BLANK.matcher(text).matches();
   }
 
   public static byte[] encode(String text) {

@@ -34,6 +34,9 @@ public interface Messenger {
 
   int MAX_CURSOR_COUNT = 32;
 
+  /** How long after its expiry a hold keeps a sent message. */
+  int SENT_HOLD_SECONDS = 3 * 24 * 3600;
+
   /** How long after it was written a message can be sent again. */
   int MAX_RESEND_DAYS = 30;
 
@@ -216,7 +219,12 @@ public interface Messenger {
    * recipient that has shown it shows no second one. A message to a group goes to the members that
    * have not acknowledged it. Refuses a message that is older than {@link #MAX_RESEND_DAYS}.
    */
-  long resendMessage(long messageId);
+  default long resendMessage(long messageId) {
+    return resendMessage(messageId, 0);
+  }
+
+  /** As {@link #resendMessage(long)}. A {@code ttlSeconds} of 0 keeps the previous TTL. */
+  long resendMessage(long messageId, int ttlSeconds);
 
   /** Withdraws a queued message. Refuses one of which a copy has left. */
   void cancelMessage(long messageId);
@@ -243,13 +251,26 @@ public interface Messenger {
   InboxStatus getInboxStatus();
 
   /**
-   * Stores that the client {@code name} has processed the inbox up to {@code sequenceNumber}. A
-   * full inbox erases no later message early. Refuses more than {@link #MAX_CURSOR_COUNT} names.
+   * Stores that the client {@code name} has processed the inbox up to {@code sequenceNumber}.
+   * Neither a full inbox nor the retention erases a later message. Refuses more than {@link #MAX_CURSOR_COUNT} names.
    */
   void setCursor(String name, long sequenceNumber);
 
-  /** Refuses an unknown name with {@code unknown_cursor}. */
+  /** Also releases the holds of that name. Refuses an unknown name with {@code unknown_cursor}. */
   void deleteCursor(String name);
+
+  /**
+   * Keeps one message for the client {@code name}: a received one as a cursor does, and a sent one
+   * from a full outbox, until {@link #SENT_HOLD_SECONDS} after its expiry. A deletion ends the hold.
+   * Does nothing if no message has {@code sequenceNumber}.
+   */
+  void holdMessage(String name, long sequenceNumber);
+
+  /** Ends the hold, if there is one. */
+  void releaseMessage(String name, long sequenceNumber);
+
+  /** Returns the lowest sequence numbers above {@code afterNumber} that {@code name} holds. */
+  List<Long> listHolds(String name, long afterNumber, int maxCount);
 
   /** Returns the sequence number of each named cursor, by name. */
   Map<String, Long> listCursors();

@@ -141,7 +141,7 @@ record Composer(
   }
 
   /** Returns the ID of the attempt that follows {@code row}, which it adds if there is none. */
-  long resend(Outbox.Row row) {
+  long resend(Outbox.Row row, int ttlSeconds) {
     OutboxEntry entry = row.entry();
     if (!row.isLatest()) {
       List<Attempt> attempts = entry.getAttempts();
@@ -171,7 +171,7 @@ record Composer(
     Attempt previous = entry.getLatest();
     long expirySeconds =
         Math.min(
-            nowSeconds + previous.getTtlSeconds(),
+            nowSeconds + (ttlSeconds > 0 ? ttlSeconds : previous.getTtlSeconds()),
             entry.getHeader().writtenSeconds() + MessageHeader.MAX_AGE_SECONDS);
     Attempt attempt =
         new Attempt(

@@ -180,6 +180,16 @@ final class Inbox implements MessageHistory {
         && !directory.isRemoved(directory.resolveAlias(entry.getHeader().conversationId()));
   }
 
+  /** An open alarm, and a message that a named client has yet to process, are never too old. */
+  boolean isExemptFromRetention(InboxEntry entry) {
+    return isOpenAlarm(entry) || cursors.isUnprocessed(entry.getListNumber());
+  }
+
+  void handleHoldChanged(InboxEntry entry) {
+    quota.subtract(entry);
+    quota.add(entry);
+  }
+
   private static List<InboxEntry> selectStored(
       Map<Long, List<InboxEntry>> index, long deviceId, Predicate<InboxEntry> filter) {
     List<InboxEntry> entries =
@@ -268,6 +278,7 @@ final class Inbox implements MessageHistory {
 
   /** Erases the text, and the record too once no attempt of the message can arrive. */
   void delete(InboxEntry entry) {
+    cursors.removeHolds(entry.getListNumber());
     quota.subtract(entry);
     entry.changeFlags(store, InboxEntry.DELETED, InboxEntry.UNREAD | InboxEntry.OPEN_ALARM);
     if (entry.getObsoleteSeconds() <= clock.getConfirmedSeconds()) {
@@ -305,7 +316,7 @@ final class Inbox implements MessageHistory {
             entry ->
                 entry.getHeader().deliveredSeconds()
                         < (entry.isConsumed() ? limitSeconds : unreadLimitSeconds)
-                    && !isOpenAlarm(entry)),
+                    && !isExemptFromRetention(entry)),
         this::evict);
 
     for (Map<Long, List<InboxEntry>> index : Arrays.asList(byDevice, alarmsByDevice)) {
@@ -362,10 +373,19 @@ final class Inbox implements MessageHistory {
 
   /** Evicts the oldest message if its retention has ended since the last daily task. */
   private boolean tryEvictOutdated(NumberedList<InboxEntry> list) {
-    InboxEntry oldest = list.findFirst(entry -> !isOpenAlarm(entry));
+    long limitSeconds = state.getUnreadLimitSeconds(clock);
+    long passedNumber = cursors.getPassedNumber();
+    // The search ends at the first message that is recent, or that follows a cursor.
+    InboxEntry oldest =
+        list.findFirst(
+            entry ->
+                entry.getHeader().deliveredSeconds() >= limitSeconds
+                    || entry.getListNumber() > passedNumber
+                    || !isExemptFromRetention(entry));
     boolean isOutdated =
         oldest != null
-            && oldest.getHeader().deliveredSeconds() < state.getUnreadLimitSeconds(clock)
+            && oldest.getHeader().deliveredSeconds() < limitSeconds
+            && !isExemptFromRetention(oldest)
             && store.records.canStage(oldest.getRecordBytes(store));
     if (oldest != null && isOutdated) {
       evict(oldest);

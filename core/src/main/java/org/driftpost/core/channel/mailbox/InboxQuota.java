@@ -72,11 +72,17 @@ final class InboxQuota {
       claim = InboxEntry.Claim.EXPIRED_TOMBSTONE;
     } else {
       claim =
-          entry.isConsumed() && !entry.hasAnyFlag(InboxEntry.OPEN_ALARM)
+          entry.isConsumed()
+                  && !entry.hasAnyFlag(InboxEntry.OPEN_ALARM)
+                  && !cursors.isHeld(entry.getListNumber())
               ? InboxEntry.Claim.RELEASED
               : InboxEntry.Claim.PINNED;
     }
     entry.setClaim(claim);
+    if (previous == InboxEntry.Claim.RELEASED && claim == InboxEntry.Claim.PINNED) {
+      // The end of its hold queues it again.
+      released.remove(entry);
+    }
     if (claim != previous && claim != InboxEntry.Claim.PINNED) {
       (awaitsExpiry ? awaitingExpiry : entry.isListed() ? released : expiredTombstones).add(entry);
     }

@@ -22,6 +22,7 @@ public final class Mailbox implements Reconcilable {
   private final Directory directory;
   private final MailboxState state;
   private final Cursors cursors;
+  private final HoldCommands holdCommands;
   private final GroupOrders orders;
   private final Drafts drafts;
   private final Inbox inbox;
@@ -58,7 +59,8 @@ public final class Mailbox implements Reconcilable {
     drafts = new Drafts(store, identity, changes, directory);
     Gaps gaps = new Gaps(store, devices, directory);
     inbox = new Inbox(store, clock, identity, changes, directory, state, cursors, gaps);
-    outbox = new Outbox(store, clock, identity, changes, directory, state);
+    outbox = new Outbox(store, clock, identity, changes, directory, state, cursors);
+    holdCommands = new HoldCommands(store, cursors, inbox, outbox);
     held = new HeldMessages(store, identity);
     receiver =
         new MessageReceiver(
@@ -104,6 +106,10 @@ public final class Mailbox implements Reconcilable {
 
   public Conversations getConversations() {
     return conversations;
+  }
+
+  public HoldCommands getHoldCommands() {
+    return holdCommands;
   }
 
   public Cursors getCursors() {

@@ -79,8 +79,8 @@ public record MessageCommands(
     }
   }
 
-  public long resend(long messageId) {
-    return composer.resend(getRow(messageId));
+  public long resend(long messageId, int ttlSeconds) {
+    return composer.resend(getRow(messageId), ttlSeconds);
   }
 
   public void cancel(long messageId) {

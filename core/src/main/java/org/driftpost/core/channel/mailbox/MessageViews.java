@@ -25,7 +25,7 @@ record MessageViews(
   /** Returns false if it is past the retention by the date that the owner has confirmed. */
   boolean isShown(InboxEntry entry) {
     return entry.getHeader().deliveredSeconds() >= state.getListingLimitSeconds(clock)
-        || inbox.isOpenAlarm(entry);
+        || inbox.isExemptFromRetention(entry);
   }
 
   boolean isShown(OutboxEntry entry) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -93,6 +94,7 @@ final class Outbox implements MessageHistory {
   private final Changes changes;
   private final Directory directory;
   private final MailboxState state;
+  private final Cursors cursors;
 
   private final NumberedList<Row> rows = new NumberedList<>();
   private final Map<Long, History> histories = new HashMap<>(2);
@@ -123,13 +125,15 @@ final class Outbox implements MessageHistory {
       Identity identity,
       Changes changes,
       Directory directory,
-      MailboxState state) {
+      MailboxState state,
+      Cursors cursors) {
     this.store = store;
     this.clock = clock;
     this.identity = identity;
     this.changes = changes;
     this.directory = directory;
     this.state = state;
+    this.cursors = cursors;
 
     tables = RecipientTable.loadAll(store);
     List<OutboxEntry> loaded = new ArrayList<>();
@@ -346,7 +350,11 @@ final class Outbox implements MessageHistory {
     for (OutboxEntry entry : listAll()) {
       Progress progress = findRetainedProgress(entry, getEvictionSeconds(entry));
       if (progress == null) {
-        history.add(entry);
+        if (isHeld(entry)) {
+          retainedBytes += entry.getRecordBytes(store);
+        } else {
+          history.add(entry);
+        }
         continue;
       }
       retainedBytes += entry.getRecordBytes(store);
@@ -357,6 +365,13 @@ final class Outbox implements MessageHistory {
               entry.getTextLength());
     }
     return retainedBytes + copyBytes;
+  }
+
+  /** The hold lapses, so that a client that never returns cannot keep the outbox full. */
+  private boolean isHeld(OutboxEntry entry) {
+    return entry.getAttempts().stream().anyMatch(attempt -> cursors.isHeld(attempt.listNumber()))
+        && getEvictionSeconds(entry)
+            < entry.getLatest().expirySeconds() + Messenger.SENT_HOLD_SECONDS;
   }
 
   long getEvictionSeconds(OutboxEntry entry) {
@@ -436,6 +451,7 @@ final class Outbox implements MessageHistory {
   void removeOldAttempts(OutboxEntry entry, int keptCount) {
     while (entry.getAttempts().size() > keptCount) {
       Attempt oldest = entry.getOldest();
+      cursors.removeHolds(oldest.listNumber());
       byIdempotencyHash.remove(entry.getIdempotencyHash());
       entry.removeOldestAttempt();
       if ((int) oldest.id() != (int) entry.getId()) {
@@ -517,6 +533,7 @@ final class Outbox implements MessageHistory {
   }
 
   private void handleUnlisted(OutboxEntry entry) {
+    cursors.removeHolds(entry.getLatest().listNumber());
     alarms.remove(entry);
     rows.handleRemoval();
     getHistory(entry).listed.handleRemoval();
