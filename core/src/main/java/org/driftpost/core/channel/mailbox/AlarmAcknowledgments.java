@@ -33,7 +33,7 @@ record AlarmAcknowledgments(
     Inbox inbox,
     MessageTraffic messages)
     implements Traffic {
-  private static final byte CODE = 2;
+  private static final byte CODE = Packet.ALARM_ACKNOWLEDGMENT_CODE;
   private static final int NOTICE_BYTES = 1 + Long.BYTES;
 
   @Override
@@ -124,7 +124,8 @@ record AlarmAcknowledgments(
   private boolean isDue(InboxEntry entry, Device device) {
     return getEndSeconds(entry) > clock.getWallSeconds()
         && !isInformed(entry, device)
-        && directory.admitPrivate(device.getId()).verdict() == Admission.Verdict.ACCEPT;
+        && (directory.admitPrivate(device.getId()).verdict() == Admission.Verdict.ACCEPT
+            || directory.isReachableMember(entry.getHeader().conversationId(), device.getId()));
   }
 
   private boolean isInformed(InboxEntry entry, Device device) {
