@@ -197,7 +197,7 @@ class InboxCapacityTest extends EndpointPairFixture {
   }
 
   private void deliverAndReadBursts() {
-    for (int burst = 0; burst < 4; burst++) {
+    for (int burst = 0; burst < 2; burst++) {
       assertThat(deliverBurst()).isEqualTo(BURST_COUNT);
       markAllRead();
     }

@@ -60,7 +60,7 @@ final class TextSplitter {
     while (wordEnd < text.length() && !Character.isWhitespace(text.charAt(wordEnd))) {
       wordEnd++;
     }
-    if (wordEnd == maxLength) {
+    if (wordStart == 0 && wordEnd == maxLength) {
       return maxLength;
     }
     return wordStart > 0 && fitsMessage(text.substring(wordStart, wordEnd))
