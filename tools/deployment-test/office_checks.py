@@ -162,12 +162,21 @@ def check_bridge_identity(history):
 
 
 def check_bridge_order(history):
-    """Between restores, the bridge follows the inbox, and repeats at most its latest message."""
-    last_number = 0
+    """Between restores, the bridge follows the inbox, and repeats at most its latest message.
+
+    An alarm overtakes, and is finished once an ordinary message has followed its acceptance.
+    """
+    last_number, accepted_alarms, finished_alarms = 0, set(), set()
     for event in history.events:
         if event.get("fault") == "restore" and event["node"] == topology.BRIDGED_OFFICE:
-            last_number = 0
+            last_number, accepted_alarms, finished_alarms = 0, set(), set()
+        elif event["kind"] == "bridge_forward" and event["message"]["alarm"]:
+            number = int(event["message"]["sequence_number"])
+            if number in finished_alarms:
+                yield f"the bridge repeats the alarm with the sequence_number {number}"
+            (accepted_alarms.add if event["status"] == 200 else accepted_alarms.discard)(number)
         elif event["kind"] == "bridge_forward":
+            finished_alarms |= accepted_alarms
             number = int(event["message"]["sequence_number"])
             if number < last_number:
                 yield f"the bridge forwards the sequence_number {number} after {last_number}"

@@ -241,11 +241,11 @@ final class InboxForwarder {
       throws IOException {
     IOException failure = client.sendMessage(message);
     if (failure == null) {
-      alarms.remove(getNumber(message));
+      cursor.markAccepted(message, isNext);
       if (message.path("alarm").asBoolean()) {
+        alarms.remove(getNumber(message));
         dueHeldNumbers.remove(getNumber(message));
       }
-      cursor.markAccepted(message, isNext);
     }
     return failure;
   }

@@ -308,8 +308,8 @@ public record StoredMessenger(
   }
 
   @Override
-  public long resendMessage(long messageId) {
-    return call(() -> getMessages().resend(messageId));
+  public long resendMessage(long messageId, int ttlSeconds) {
+    return call(() -> getMessages().resend(messageId, ttlSeconds));
   }
 
   @Override
@@ -368,7 +368,22 @@ public record StoredMessenger(
 
   @Override
   public void deleteCursor(String name) {
-    save(() -> mailbox.getCursors().deleteCursor(name));
+    save(() -> mailbox.getHoldCommands().deleteCursor(name));
+  }
+
+  @Override
+  public void holdMessage(String name, long sequenceNumber) {
+    save(() -> mailbox.getHoldCommands().holdMessage(name, sequenceNumber));
+  }
+
+  @Override
+  public void releaseMessage(String name, long sequenceNumber) {
+    save(() -> mailbox.getHoldCommands().releaseMessage(name, sequenceNumber));
+  }
+
+  @Override
+  public List<Long> listHolds(String name, long afterNumber, int maxCount) {
+    return mailbox.getCursors().listHolds(name, afterNumber, maxCount);
   }
 
   @Override
