@@ -8,7 +8,7 @@
 
 **Fix.** (b) The ID is `%I.%p`. (a) is fixed only for the user of `kannel-bulk.conf`, whose centre submits each copy again, under its own UUID.
 
-**Failed attempts.** STORE_RESULT A `loopback` centre draws a new UUID, but by its source drops the `dlr-url`, as do the receivers of the `generic` and `kannel` centres.
+**Failed attempts.** With `store-type = file`, 1 of 3 arrived too: its dictionary is keyed by the UUID. A `loopback` centre draws a new UUID, but by its source drops the `dlr-url`, as do the receivers of the `generic` and `kannel` centres.
 
 **Cost.** That user's copies share a UUID until the second submission, a kill of Kannel between the two can double one, and a report of type 8 comes twice. So it is not the recipe's default.
 
