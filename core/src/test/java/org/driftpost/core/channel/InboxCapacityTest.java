@@ -140,6 +140,17 @@ class InboxCapacityTest extends EndpointPairFixture {
   }
 
   @Test
+  void pagedMessageKeepsItsSequenceNumberAfterAPowerLoss() {
+    alice.send("bob", TEXT);
+    bob.fetch(List.of());
+    alice.takeEnvelopes().forEach(envelope -> bob.endpoint.acceptEnvelope(envelope, 0));
+    long number = listAfter(0).get(0).sequenceNumber();
+    bob.restart();
+
+    assertThat(listAfter(0)).map(ReceivedMessage::sequenceNumber).containsExactly(number);
+  }
+
+  @Test
   void cursorCannotPassAMessageThatHasNotArrived() {
     deliverBurst();
     bob.getMessenger().setCursor("bridge", Long.MAX_VALUE);

@@ -123,6 +123,10 @@ public record MessageCommands(
   }
 
   public List<ReceivedMessage> listInbox(MessageQuery query, LongPredicate conversations) {
+    if (query.forward()) {
+      // A crash would give a staged delivery's number to a message that the client then skips.
+      store.commit();
+    }
     Predicate<InboxEntry> filter =
         entry ->
             (query.includePossibleDuplicates() || !entry.hasAnyFlag(InboxEntry.POSSIBLE_DUPLICATE))
