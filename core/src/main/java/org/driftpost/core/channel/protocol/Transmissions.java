@@ -23,16 +23,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The transmissions of all devices, their records, and their envelopes at the carrier. */
 public final class Transmissions {
+  /** A bundle keeps its packets in memory, so only this many devices' latest ones can grow. */
+  private static final int MAX_UNSENT_BUNDLE_COUNT = 1024;
+
+  /** A queue up to this length is searched, and has no index. */
+  private static final int MAX_UNINDEXED_COUNT = 32;
+
   /** One device's transmissions. */
   static final class Queue {
     /** By the low 32 bits of the item's ID, which an answer names. Never iterated. */
-    private final IntObjectHashMap<Transmission> byShortId = new IntObjectHashMap<>(0);
+    private @Nullable IntObjectHashMap<Transmission> byShortId;
 
     /** By the item's ID, oldest first. */
     private final Map<Long, Transmission> byId = new LinkedHashMap<>(2);
 
     /** Those that have become due, or lost a shared envelope, since the last sealing. */
-    final List<Transmission> added = new ArrayList<>(0);
+    final ArrayList<Transmission> added = new ArrayList<>(0);
 
     /** When all of them next need to be examined. */
     long scanSeconds = Epochs.NEVER;
@@ -40,8 +46,8 @@ public final class Transmissions {
     /** How many of them count toward the share. */
     int sharedCount;
 
-    /** The latest bundle, until one of its envelopes leaves or one of its items changes. */
-    private @Nullable Bundle unsentBundle;
+    /** Whether it stays while it is empty, for the scans that find postponed items. */
+    private boolean isRetained;
 
     Collection<Transmission> getAll() {
       return byId.values();
@@ -53,11 +59,15 @@ public final class Transmissions {
   private final NodeClock clock;
   private final Map<Long, Queue> queues = new LinkedHashMap<>(0);
 
+  /** Each device's latest bundle, until one of its envelopes leaves or one of its items changes. */
+  private final Map<Device, Bundle> unsentBundles = new LinkedHashMap<>(0);
+
   /** The transmissions that each envelope holds. Never iterated. */
   private final LongObjectHashMap<List<Transmission>> byAddress = new LongObjectHashMap<>(0);
 
   private final IntArrayList orphanedRecordIds = new IntArrayList(0);
   private int sharedCount;
+  private int postponableCount;
   private long changeCount;
 
   public Transmissions(ChannelStore store, Channels channels, Carrier carrier, NodeClock clock) {
@@ -127,7 +137,15 @@ public final class Transmissions {
 
   @Nullable Transmission findByShortId(Device device, int shortId) {
     Queue queue = findQueue(device);
-    return queue == null ? null : queue.byShortId.get(shortId);
+    if (queue != null && queue.byShortId != null) {
+      return queue.byShortId.get(shortId);
+    }
+    for (Transmission transmission : getAll(device)) {
+      if ((int) transmission.item.id() == shortId) {
+        return transmission;
+      }
+    }
+    return null;
   }
 
   /** Returns a new list of those that the envelope at {@code address} holds. */
@@ -137,7 +155,7 @@ public final class Transmissions {
 
   /** Returns the device's latest bundle if no peer has taken any of its envelopes, or null. */
   @Nullable Bundle findUnsentBundle(Device device) {
-    Bundle bundle = Objects.requireNonNull(findQueue(device)).unsentBundle;
+    Bundle bundle = unsentBundles.get(device);
     return bundle != null
             && bundle.envelopes.stream()
                 .allMatch(each -> carrier.holdsUnsentEnvelope(each.address().computeValue()))
@@ -146,12 +164,36 @@ public final class Transmissions {
   }
 
   void setUnsentBundle(Device device, @Nullable Bundle bundle) {
-    Objects.requireNonNull(findQueue(device)).unsentBundle = bundle;
+    unsentBundles.remove(device);
+    if (bundle != null) {
+      unsentBundles.put(device, bundle);
+    }
+    if (unsentBundles.size() > MAX_UNSENT_BUNDLE_COUNT) {
+      unsentBundles.remove(unsentBundles.keySet().iterator().next());
+    }
   }
 
   /** Returns how many notices and list copies are sealed. */
   int getSharedCount() {
     return sharedCount;
+  }
+
+  /** Returns how many are notices or list copies, sealed or not. */
+  public int getPostponableCount() {
+    return postponableCount;
+  }
+
+  void setQueueRetained(Device device, boolean isRetained) {
+    changeCount += isRetained ? 1 : 0;
+    Queue queue = queues.computeIfAbsent(device.getId(), id -> new Queue());
+    queue.isRetained = isRetained;
+    removeIfUnused(device, queue);
+  }
+
+  private void removeIfUnused(Device device, Queue queue) {
+    if (queue.byId.isEmpty() && !queue.isRetained) {
+      queues.remove(device.getId());
+    }
   }
 
   /** Returns how many transmissions have been added or removed, stored or not. */
@@ -161,9 +203,16 @@ public final class Transmissions {
 
   Queue add(Transmission transmission) {
     changeCount++;
+    postponableCount += transmission.item.kind().isPostponable() ? 1 : 0;
     Queue queue = queues.computeIfAbsent(transmission.device.getId(), id -> new Queue());
     queue.byId.put(transmission.item.id(), transmission);
-    queue.byShortId.put((int) transmission.item.id(), transmission);
+    if (queue.byShortId != null) {
+      queue.byShortId.put((int) transmission.item.id(), transmission);
+    } else if (queue.byId.size() > MAX_UNINDEXED_COUNT) {
+      IntObjectHashMap<Transmission> index = new IntObjectHashMap<>();
+      queue.getAll().forEach(each -> index.put((int) each.item.id(), each));
+      queue.byShortId = index;
+    }
     return queue;
   }
 
@@ -266,6 +315,7 @@ public final class Transmissions {
   /** Stages the removal of the record, and of the envelopes that it still names. */
   void remove(Transmission transmission) {
     changeCount++;
+    postponableCount -= transmission.item.kind().isPostponable() ? 1 : 0;
     withdrawEnvelopes(transmission);
     forgetEnvelopes(transmission);
     if (transmission.recordId >= 0) {
@@ -273,12 +323,14 @@ public final class Transmissions {
       setRecordId(transmission, -1);
     }
     Queue queue = Objects.requireNonNull(findQueue(transmission.device));
-    queue.unsentBundle = null;
+    unsentBundles.remove(transmission.device);
     queue.byId.remove(transmission.item.id());
-    queue.byShortId.remove((int) transmission.item.id());
-    if (queue.byId.isEmpty()) {
-      queues.remove(transmission.device.getId());
+    if (queue.byId.size() <= MAX_UNINDEXED_COUNT / 2) {
+      queue.byShortId = null;
+    } else if (queue.byShortId != null) {
+      queue.byShortId.remove((int) transmission.item.id());
     }
+    removeIfUnused(transmission.device, queue);
   }
 
   private void setRecordId(Transmission transmission, int recordId) {
