@@ -182,7 +182,8 @@ public final class BridgeCommand extends CommandSupport implements Callable<Inte
     RequestTemplate request =
         new RequestTemplate(method, url, allHeaders, forwardBody, successText);
     return new BridgeSettings.Forwarding(
-        request.validate("forward_url", MessageFields.REQUEST_NAMES, allowsPlainHttp), sameTextDelay);
+        request.validate("forward_url", MessageFields.REQUEST_NAMES, allowsPlainHttp),
+        sameTextDelay);
   }
 
   private BridgeSettings.Sending createSending(InetSocketAddress address, Path directory)

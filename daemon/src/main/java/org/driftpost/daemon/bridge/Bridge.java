@@ -52,7 +52,8 @@ public final class Bridge implements Closeable {
     BridgeSettings.Sending sending = settings.sending();
     if (sending != null) {
       TaskDirectory reports = TaskDirectory.create(directory.resolve("reports"));
-      DeliveryReporter reporter = new DeliveryReporter(node, settings.name(), sending, reports, log);
+      DeliveryReporter reporter =
+          new DeliveryReporter(node, settings.name(), sending, reports, log);
       server = new SendServer(sending, new MessageSender(node, settings.name(), reporter), log);
       startThread("following deliveries", reporter::storeOutcomes);
       startThread("reporting deliveries", reporter::sendReport);

@@ -68,7 +68,8 @@ public final class DeliveryReporter {
     if (findHoldName() != null) {
       // The nonce tells a resend's task from that of the failed attempt, which it replaces.
       ObjectNode task = createObject().put("id", id).put("to", recipient);
-      messageIds.forEach(task.put("nonce", UUID.randomUUID().toString()).putArray(MESSAGE_IDS)::add);
+      messageIds.forEach(
+          task.put("nonce", UUID.randomUUID().toString()).putArray(MESSAGE_IDS)::add);
       writeTask(messageIds.get(0), task);
     }
   }
@@ -123,7 +124,9 @@ public final class DeliveryReporter {
     if (state.equals(DELIVERED) && message.path("refused_count").asInt() > 0) {
       return "refused";
     }
-    return state.equals(DELIVERED) && message.path("missed_count").asInt() > 0 ? UNCONFIRMED : state;
+    return state.equals(DELIVERED) && message.path("missed_count").asInt() > 0
+        ? UNCONFIRMED
+        : state;
   }
 
   /** Sends the next report that is due, and returns whether there was one. */

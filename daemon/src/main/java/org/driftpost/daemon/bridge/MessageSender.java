@@ -75,7 +75,8 @@ record MessageSender(SharedNode node, String bridgeName, DeliveryReporter report
               || !List.of("queued", "sent", "delivered").contains(attempt.path("state").asText());
       if (hasFailed && !attempt.path("resent").asBoolean()) {
         ObjectNode request = createObject().put("id", attempt.path("id").asText());
-        request.put("ttl_seconds", ttlSeconds.asText(String.valueOf(Messenger.DEFAULT_TTL_SECONDS)));
+        request.put(
+            "ttl_seconds", ttlSeconds.asText(String.valueOf(Messenger.DEFAULT_TTL_SECONDS)));
         client.execute(Route.RESEND_MESSAGES, request);
       }
     }

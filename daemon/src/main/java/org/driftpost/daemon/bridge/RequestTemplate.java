@@ -137,7 +137,9 @@ public record RequestTemplate(
         isPlain || !hasUnderscore,
         urlKey + " has an underscore in its host, which a TLS certificate's name cannot have");
     checkCondition(
-        !isPlain || allowsPlainHttp || (!hasUnderscore && LOOPBACK_HOST.matcher(uri.getHost()).matches()),
+        !isPlain
+            || allowsPlainHttp
+            || (!hasUnderscore && LOOPBACK_HOST.matcher(uri.getHost()).matches()),
         urlKey + " would leave this host unencrypted; use https, or set allow_plain_http = true");
   }
 

@@ -60,8 +60,7 @@ final class RetryQueue<T> {
   /** Makes every item due. */
   void cancelDelays() {
     entries.replaceAll(
-        (item, entry) ->
-            new Entry<>(item, entry.dueNanos() - MAX_DELAY_NANOS, entry.delayNanos()));
+        (item, entry) -> new Entry<>(item, entry.dueNanos() - MAX_DELAY_NANOS, entry.delayNanos()));
     queue.clear();
     queue.addAll(entries.values());
   }

@@ -81,7 +81,8 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
     messenger.runAsOneMessage(
         () -> {
           for (int index = 0; index < texts.size(); index++) {
-            String textKey = key != null && parameters.has("texts") ? getPartKey(key, texts, index) : key;
+            String textKey =
+                key != null && parameters.has("texts") ? getPartKey(key, texts, index) : key;
             for (Contact recipient : recipients) {
               parts.add(sendTo(recipient, texts.get(index), ttlSeconds, textKey));
             }

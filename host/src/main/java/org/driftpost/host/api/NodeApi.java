@@ -128,6 +128,9 @@ public final class NodeApi {
       case LIST_CURSORS -> cursors.listCursors();
       case SET_CURSOR -> cursors.setCursor();
       case DELETE_CURSOR -> cursors.deleteCursor();
+      case LIST_HOLDS -> cursors.listHolds();
+      case HOLD_MESSAGE -> cursors.holdMessage();
+      case RELEASE_MESSAGE -> cursors.releaseMessage();
       case LIST_OUTBOX -> messages.listOutbox();
       case LIST_CONVERSATIONS -> conversations.listConversations();
       case GET_CONVERSATION -> conversations.getConversation();

@@ -47,7 +47,7 @@ public enum Route {
   SEND_MESSAGE(
       PAGE,
       "POST /v1/messages",
-      "to contact_id staff_id address text ttl_seconds idempotency_key urgent alarm latitude longitude"),
+      "to contact_id staff_id address text texts hold ttl_seconds idempotency_key urgent alarm latitude longitude"),
   ACKNOWLEDGE_ALARM(PAGE, "POST /v1/messages/acknowledge", "id"),
   LIST_ALARMS(PAGE, "GET /v1/alarms", "limit before"),
   RAISE_ALARM(
@@ -55,15 +55,19 @@ public enum Route {
   SET_ALARM_RECIPIENTS(PAGE, "PUT /v1/alarms/recipients", "names contact_ids"),
   DELETE_MESSAGE(PAGE, "DELETE /v1/messages", "id"),
   CANCEL_MESSAGE(PAGE, "POST /v1/messages/cancel", "id"),
-  RESEND_MESSAGES(PAGE, "POST /v1/messages/resend", "id contact contact_id include_unconfirmed"),
+  RESEND_MESSAGES(
+      PAGE, "POST /v1/messages/resend", "id contact contact_id include_unconfirmed ttl_seconds"),
   MEASURE_TEXT(PAGE, "POST /v1/text-sizes", "text"),
   EXECUTE_BATCH(OWNER, "POST /v1/batch", "path requests"),
   RECEIVE_MESSAGES(OWNER, "POST /v1/receive", "limit include_possible_duplicates"),
   LIST_INBOX(PAGE, "GET /v1/inbox", "contact limit before after order include_possible_duplicates"),
   GET_INBOX_STATUS(PAGE, "GET /v1/inbox/status", ""),
   LIST_CURSORS(OWNER, "GET /v1/cursors", ""),
-  SET_CURSOR(OWNER, "PUT /v1/cursors", "name sequence_number"),
+  SET_CURSOR(OWNER, "PUT /v1/cursors", "name sequence_number previous_sequence_number"),
   DELETE_CURSOR(OWNER, "DELETE /v1/cursors", "name"),
+  LIST_HOLDS(OWNER, "GET /v1/holds", "name after"),
+  HOLD_MESSAGE(OWNER, "PUT /v1/holds", "name sequence_number"),
+  RELEASE_MESSAGE(OWNER, "DELETE /v1/holds", "name sequence_number"),
   LIST_OUTBOX(PAGE, "GET /v1/outbox", "contact limit before after id state"),
   LIST_CONVERSATIONS(PAGE, "GET /v1/conversations", "since include_departed"),
   GET_CONVERSATION(

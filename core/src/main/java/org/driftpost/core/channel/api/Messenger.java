@@ -252,7 +252,8 @@ public interface Messenger {
 
   /**
    * Stores that the client {@code name} has processed the inbox up to {@code sequenceNumber}.
-   * Neither a full inbox nor the retention erases a later message. Refuses more than {@link #MAX_CURSOR_COUNT} names.
+   * Neither a full inbox nor the retention erases a later message. Refuses more than {@link
+   * #MAX_CURSOR_COUNT} names.
    */
   void setCursor(String name, long sequenceNumber);
 
@@ -261,8 +262,8 @@ public interface Messenger {
 
   /**
    * Keeps one message for the client {@code name}: a received one as a cursor does, and a sent one
-   * from a full outbox, until {@link #SENT_HOLD_SECONDS} after its expiry. A deletion ends the hold.
-   * Does nothing if no message has {@code sequenceNumber}.
+   * from a full outbox, until {@link #SENT_HOLD_SECONDS} after its expiry. A deletion ends the
+   * hold. Does nothing if no message has {@code sequenceNumber}.
    */
   void holdMessage(String name, long sequenceNumber);
 
