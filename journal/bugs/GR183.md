@@ -44,3 +44,5 @@ From the code, not tested: a second introduction does not help, and a recipient 
 
 `SimulatorTest.seedsWithAParityMatchBreakNoPromise` is expected to fail. `OpenContactBugTest.replacementIsOfferedAfterARestoreHasLostTheFirstIntroduction` shows the fix.
 `OpenContactBugTest.invitationConnectsAReplacementAfterARestoreHasLostTheFirstIntroduction` checks that an invitation works too.
+
+The second parity has changed every seed's disk operations, and the two seeds no longer match. The check is unchanged, so other seeds can; none is known.
