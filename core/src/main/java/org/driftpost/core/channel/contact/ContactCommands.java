@@ -40,6 +40,7 @@ public record ContactCommands(
     MemberContacts memberContacts,
     Directory directory,
     GroupCommands groupCommands,
+    TeamFreezes freezes,
     OfficeState office) {
 
   /** A repeated {@code idempotencyKey} returns the same URI while that invitation is open. */
@@ -228,7 +229,14 @@ public record ContactCommands(
   public void removeContact(String name) {
     ContactRecord contact = contacts.get(name);
     if (!groupCommands.tryRemove(contact)) {
-      remove(contact);
+      block(contact);
+    }
+  }
+
+  private void block(ContactRecord contact) {
+    remove(contact);
+    if (contact.isBlocked() && contact.staffEntry == null) {
+      binder.decisions().append(Decision.Kind.BLOCK, contact, contact.deviceId);
     }
   }
 
@@ -263,6 +271,12 @@ public record ContactCommands(
     if (!rules.isBlockInForce(contact)) {
       throw Refusals.create("nothing_pending", contact, "is not blocked");
     }
+    long deviceId = contact.deviceId;
+    unblock(contact);
+    binder.decisions().append(Decision.Kind.UNBLOCK, contact, deviceId);
+  }
+
+  void unblock(ContactRecord contact) {
     invitations.requireHandshake();
     contact.name = contacts.selectUnusedName(contact.name.isEmpty() ? "contact" : contact.name);
     binder.unblock(contact);
@@ -290,9 +304,14 @@ public record ContactCommands(
     invitations.requireReplacement();
     // The owner knows better than whoever has named another device so far.
     contact.dismiss(rules.listSuccessors(contact));
+    long deviceId = contact.deviceId;
     binder.voidDevice(contact);
     contact.status = Status.ACCEPTED;
-    return binder.invite(contact);
+    String uri = binder.invite(contact);
+    if (deviceId != 0) {
+      binder.decisions().append(Decision.Kind.REPLACE, contact, deviceId);
+    }
+    return uri;
   }
 
   public void reportReplacement(long replacedId, long recipientId) {
@@ -438,12 +457,13 @@ public record ContactCommands(
     }
     contacts.save(contact);
     groupCommands.trustDevice(device.getId());
+    freezes.trustDevice(device.getId());
     connections.handleAcceptance(device);
   }
 
   public void declineContact(long contactId) {
     ContactRecord contact = contacts.get(contactId);
-    if (groupCommands.tryDecline(contact)) {
+    if (freezes.tryDecline(contact.id) || groupCommands.tryDecline(contact)) {
       return;
     }
     store.requireSpace(0);
@@ -452,7 +472,7 @@ public record ContactCommands(
     if (isHeldByRevocationOnly(contact) || rules.offices().isRevoked(contact.deviceId)) {
       throw createRevokedRefusal(contact);
     } else if (isUnknownClaimant(contact) && contact.staffEntry == null) {
-      remove(contact);
+      block(contact);
     } else if (contact.claimantId != 0) {
       // That device is another contact's or is blocked, or this is a worker, who needs a new card.
       binder.inviteAgain(contact);
