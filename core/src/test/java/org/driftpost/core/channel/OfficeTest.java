@@ -374,6 +374,18 @@ class OfficeTest extends OfficeFixture {
   }
 
   @Test
+  void unblockDoesNotPutADepartedRowBack() {
+    hire("Asha", "Red", "");
+    settle();
+    long contactId = north.getContact("Asha").id();
+    removeRow(north, "asha");
+
+    assertThatThrownBy(() -> north.getMessenger().unblockContact(contactId))
+        .hasMessageContaining("has left the staff");
+    assertThat(north.getMessenger().getOffice().listStaff()).isEmpty();
+  }
+
+  @Test
   void officesOwnLabelsReachNoWorker() {
     putRows(north, createRow("Asha", "Red", ""));
     north.getMessenger().renameContact(north.getContact("Asha").id(), "Asha (suspect)");

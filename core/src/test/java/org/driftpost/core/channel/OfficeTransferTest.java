@@ -6,6 +6,7 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Asha and Bina start as teammates at North, and get rows at South. */
 class OfficeTransferTest extends OfficeFixture {
@@ -105,6 +106,25 @@ class OfficeTransferTest extends OfficeFixture {
 
     assertThat(describeInbox(chet)).isEmpty();
     assertThat(describeInbox(next)).containsExactly("Bina: text");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "HI6: an office tells only the workers that it has connected",
+      withExceptions = AssertionError.class)
+  void secondOfficeRetiresAPhoneForAColleagueThatOnlyTheFirstHasIntroduced() {
+    removeBoth(north);
+    putRows(south, createRow("Asha", "Blue", ""), createRow("Bina", "Green", ""));
+    scanCard(asha, south, "asha");
+    scanCard(bina, south, "bina");
+    settle();
+
+    south.getMessenger().replaceContact("Bina");
+    settle();
+    sendToAll(asha, "text");
+    settle();
+
+    assertThat(describeInbox(bina)).isEmpty();
   }
 
   private void addBothAtSouth() {

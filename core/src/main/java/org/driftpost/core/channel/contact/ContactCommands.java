@@ -271,6 +271,13 @@ public record ContactCommands(
     if (!rules.isBlockInForce(contact)) {
       throw Refusals.create("nothing_pending", contact, "is not blocked");
     }
+    if (contact.staffEntry != null) {
+      // An accepted contact with a row is on the staff.
+      throw Refusals.create(
+          "contact_blocked",
+          contact,
+          "has left the staff; add the row again, or create an invitation for an ordinary contact");
+    }
     long deviceId = contact.deviceId;
     unblock(contact);
     binder.decisions().append(Decision.Kind.UNBLOCK, contact, deviceId);
