@@ -96,7 +96,7 @@ class RevocationConvergenceTest {
     // The listed histories have equal serial numbers, keys or revoked numbers in both copies.
     return LongStream.concat(
             LongStream.range(0, Long.getLong("seedCount", 20)),
-            LongStream.of(40, 43, 106, 108, 122, 182, 220, 321, 324, 386))
+            LongStream.of(40, 43, 106, 108, 122, 182, 220, 321, 324, 386, 504))
         .distinct();
   }
 

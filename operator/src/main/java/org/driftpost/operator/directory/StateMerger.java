@@ -257,7 +257,7 @@ final class StateMerger {
    */
   @Nullable Duration findRotationOverlap(OperatorState next, Instant now) {
     KeySchedule baseSchedule = base.network().getKeySchedule().addFirstGeneration();
-    long baseStartSeconds = baseSchedule.getCurrentGeneration(now.getEpochSecond()).startSeconds();
+    KeyGeneration baseCurrent = baseSchedule.getCurrentGeneration(now.getEpochSecond());
     boolean excludesPhone =
         Stream.concat(base.listKeyHolders().stream(), merged.listKeyHolders().stream())
             .filter(
@@ -267,10 +267,15 @@ final class StateMerger {
     for (KeyGeneration generation :
         merged.network().getKeySchedule().getValidGenerations(now.getEpochSecond(), 0)) {
       long startSeconds = generation.startSeconds();
+      // Two copies that each replace one pending generation get the same keys, for other holders.
+      boolean isShared =
+          baseSchedule.generations().stream()
+              .anyMatch(each -> each.hasSameKeys(generation) && keepsExclusions(each, generation));
       if (generation.number() > 0
-          && baseSchedule.generations().stream()
-              .noneMatch(each -> keepsExclusions(each, generation))
-          && (excludesPhone || startSeconds >= baseStartSeconds)) {
+          && !isShared
+          && (excludesPhone
+              || startSeconds >= baseCurrent.startSeconds()
+              || !keepsExclusions(baseCurrent, generation))) {
         return Duration.ofSeconds(Math.max(0, startSeconds - now.getEpochSecond()));
       }
     }
@@ -280,12 +285,11 @@ final class StateMerger {
     return excludesPhone || hasHigherNumber ? NetworkUpdate.DEFAULT_OVERLAP : null;
   }
 
-  /** Two copies that each replace one pending generation get the same keys, for other holders. */
+  /** Returns whether the first omits each revoked holder that the merged copy's omits. */
   private boolean keepsExclusions(KeyGeneration baseGeneration, KeyGeneration mergedGeneration) {
-    return baseGeneration.hasSameKeys(mergedGeneration)
-        && merged.network().getRevokedNumbers().stream()
-            .filter(number -> baseGeneration.records().containsKey(number))
-            .allMatch(number -> mergedGeneration.records().containsKey(number));
+    return merged.network().getRevokedNumbers().stream()
+        .filter(number -> baseGeneration.records().containsKey(number))
+        .allMatch(number -> mergedGeneration.records().containsKey(number));
   }
 
   /** Returns what the operator must know before signing {@code next}. */
