@@ -5,4 +5,5 @@
 - **Cause:** The release fell on the new dialog, whose guard against taps had ended, and a repeating Space pressed its focused button.
 - **Fix:** The rest of a long press is ignored, wherever it lands.
 - **Cost:** Taps within 500 ms of the release are ignored too.
+- **Wrong turns:** The first tests passed the release without the fix: the test page's check for missed taps discarded that click, and a retry's new dialog passed for the old one. One also failed in long runs only, because Chromium prunes untapped entries from a full history; each test now starts with an empty one.
 - **Test:** `AlarmReportTest.failedAttemptOutlastsTheReleaseOfTheFingerAndAReload`, `failureOutlastsTheReleaseOfTheSpaceKey`.

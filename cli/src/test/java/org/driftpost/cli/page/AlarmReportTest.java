@@ -300,15 +300,15 @@ class AlarmReportTest extends PageFixture {
             """
             const dialog = document.querySelector('dialog');
             if (!dialog) return false;
+            window.firstDialog ??= dialog;
             dialog.seenMillis ??= performance.now();
             return performance.now() - dialog.seenMillis > 600;""");
   }
 
   private void assertDialogStaysOpen() throws Exception {
-    page.runScript(
-        "window.seenDialog = document.querySelector('dialog'); seenDialog.seenMillis = null");
-    page.waitUntil("the same dialog", this::isDialogPastItsTapGuard);
-    assertThat(page.runScript("return seenDialog.isConnected")).isEqualTo(true);
+    page.runScript("firstDialog.seenMillis = null");
+    page.waitUntil("a dialog", this::isDialogPastItsTapGuard);
+    assertThat(page.runScript("return firstDialog.isConnected")).isEqualTo(true);
   }
 
   private void dispatchSpace(String type, boolean isRepeat) {

@@ -179,6 +179,8 @@ final class TestPage {
   void holdUntil(String selector, Callable<Boolean> condition) throws Exception {
     waitForText(selector, "");
     List<?> point = (List<?>) runScript(TARGET_SCRIPT + POINT_SCRIPT, selector, "");
+    // That check would discard a click that the release causes elsewhere.
+    runScript("document.removeEventListener('click', window.checkTap, true)");
     List<?> points = List.of(Map.of("x", point.get(0), "y", point.get(1)));
     browser.executeCdpCommand(
         "Input.dispatchTouchEvent", Map.of("type", "touchStart", "touchPoints", points));
@@ -277,6 +279,8 @@ final class TestPage {
     selectTab(firstTabHandle);
     runScript("location.protocol === 'http:' && localStorage.clear()");
     browser.get("about:blank");
+    // At 50 entries Chromium prunes those that had no tap, such as a later test's first screen.
+    browser.executeCdpCommand("Page.resetNavigationHistory", Map.of());
     return browser.manage().logs().get("browser").getAll().stream()
         .map(LogEntry::getMessage)
         .filter(message -> !message.contains("Failed to load resource"))
