@@ -10,6 +10,7 @@ sent an alarm to nobody without a sign, or not to the present team, supervisor o
 | Which office is the present one? | That of the latest card. For cards from before 0.6.0, the one that was heard last | Telling a departed phone: its keys are erased at once, and it may be a thief's |
 | When does the successor take over? | Once it answers, or at once if the chosen one refuses | At once: a new channel takes days, and a void card never connects |
 | A former office's other contacts | They get the alarm, with a warning until the owner removes them. Chosen anew, they are trusted | Clearing the warning at any save: adding one recipient would hide it |
+| A full team | Takes alarms until the office removes its members, 14 days later. Its next part replaces it once that can be reached | Refusing them like other messages: the notice that closes it can arrive days before the next part |
 | A colleague who later becomes the supervisor | Stays, if another supervisor was known at the choice | |
 | A choice from 0.5.0, whose supervisor no Bind has marked | An unreachable person of the unsigned log counts as the supervisor | Only warning: the worker would keep a dead recipient although a better one is known |
 

@@ -1,10 +1,13 @@
 package org.driftpost.core.channel;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.driftpost.core.channel.api.Alarm;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.contact.AlarmChoices;
 import org.driftpost.core.channel.contact.AlarmRouter;
 import org.driftpost.core.channel.messenger.StoredMessenger;
@@ -168,6 +171,41 @@ class AlarmRecipientTest extends OfficeFixture {
         .containsExactly(
             new AlarmRouter.Target(asha.getContact("South").id(), null),
             new AlarmRouter.Target(asha.getContact("Green").id(), null));
+  }
+
+  @Test
+  void fullTeamTakesAlarmsUntilItsNextPartIsKnown() {
+    chooseRecipients("Red");
+    // Each round adds two facts, of the 768 after which a team takes nobody.
+    for (int round = 0; north.getMessenger().findContact("Red (2)") == null; round++) {
+      if (round == 382) {
+        settle();
+      }
+      putRows(north, createRow("Chet", "", ""));
+      putRows(north, createRow("Chet", "Red", ""));
+    }
+
+    for (int hour = 0; hour < SETTLE_HOURS; hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      north.fetch(asha.takeEnvelopes());
+      List<byte[]> envelopes = north.takeEnvelopes();
+      inFlight.addAll(envelopes);
+      for (byte[] envelope : envelopes) {
+        asha.fetch(List.of(envelope));
+        assertThat(describeRecipients()).singleElement().isIn("Red", "Red (1)", "Red (2)");
+      }
+    }
+    asha.getMessenger()
+        .sendAlarm(
+            "Red (1)",
+            "help".getBytes(UTF_8),
+            Messenger.DEFAULT_TTL_SECONDS,
+            null,
+            Alarm.WITHOUT_POSITION);
+    settle();
+
+    assertThat(describeRecipients()).containsExactly("Red (2)");
+    assertThat(bina.receiveTexts()).containsExactly("help");
   }
 
   private void chooseRecipients(String... names) {

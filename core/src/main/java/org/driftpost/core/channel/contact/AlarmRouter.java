@@ -52,7 +52,7 @@ public final class AlarmRouter {
     for (long id : contactIds) {
       Choice kept = previous.get(id);
       if (kept == null) {
-        directory.checkWritable(id);
+        directory.checkWritable(id, true);
       }
       choices.add(kept != null ? kept : new Choice(id, officeIds.size(), isPersonal(id, officeId)));
     }
@@ -115,7 +115,7 @@ public final class AlarmRouter {
   }
 
   private @Nullable Problem findProblem(long contactId, long officeId, boolean isOfFormerOffice) {
-    if (!directory.isWritable(contactId)) {
+    if (!directory.acceptsAlarm(contactId)) {
       return Problem.REFUSED;
     }
     List<Device> devices = directory.listReachableDevices(contactId);

@@ -228,24 +228,27 @@ public record Directory(
     return awaitsHeader || (own == null && !group.isList) ? Route.AWAITING_FACTS : Route.OPEN;
   }
 
-  /** Throws a {@code RefusedException} unless the owner can write a new message or a resend. */
-  public void checkWritable(long conversationId) {
+  /**
+   * Throws a {@code RefusedException} unless the owner can write a new message or a resend. A full
+   * team still takes an alarm, since its next part may not have arrived.
+   */
+  public void checkWritable(long conversationId, boolean isAlarm) {
     ContactRecord contact = contacts.get(conversationId);
     Roster roster = findRoster(conversationId);
     if (roster == null) {
       checkPrivate(contact);
       return;
     }
-    String reason = findObstacle(roster);
+    String reason = findObstacle(roster, isAlarm);
     if (reason != null) {
       throw Refusals.createNotWritable(contact, reason);
     }
   }
 
-  /** Returns whether {@link #checkWritable} passes. */
-  boolean isWritable(long conversationId) {
+  /** Returns whether {@link #checkWritable} passes for an alarm. */
+  boolean acceptsAlarm(long conversationId) {
     try {
-      checkWritable(conversationId);
+      checkWritable(conversationId, true);
       return true;
     } catch (RefusedException refusal) {
       return false;
@@ -278,7 +281,7 @@ public record Directory(
     return reachable;
   }
 
-  private @Nullable String findObstacle(Roster roster) {
+  private @Nullable String findObstacle(Roster roster, boolean isAlarm) {
     if (roster.isRevoked()) {
       return "the operator has revoked its office";
     }
@@ -291,7 +294,7 @@ public record Directory(
           ? "this node has left it"
           : "its creator has removed this node";
     }
-    if (roster.group().isClosed) {
+    if (roster.group().isClosed && !isAlarm) {
       return "its log is full; write to the team's next part, which has the same members";
     }
     if (!roster.isAccepted()) {

@@ -89,16 +89,15 @@ record OfficeRoles(DeviceRules rules, GroupStore groups, Devices devices) {
   /** Returns the office's team that has added this node last and still has it, or null. */
   @Nullable ContactRecord findTeam(long officeId) {
     GroupRecord latest = null;
-    long latestSeconds = -1;
+    long latestRank = -1;
     for (GroupRecord group : groups.listBySourceOrCreator(officeId)) {
       Roster roster = Roster.of(group, rules);
       Fact own = group.isManaged && !group.isList ? roster.findLatestOwnBind() : null;
-      if (own != null
-          && own.getProfile().seconds() > latestSeconds
-          && roster.getCreatorId() == officeId
-          && roster.isAccepted()) {
+      // A full team and its next part may have added this node within one second.
+      long rank = own == null ? -1 : 2 * own.getProfile().seconds() + (group.isClosed ? 0 : 1);
+      if (rank > latestRank && roster.getCreatorId() == officeId && roster.isAccepted()) {
         latest = group;
-        latestSeconds = own.getProfile().seconds();
+        latestRank = rank;
       }
     }
     return latest == null ? null : rules.contacts().find(latest.id);

@@ -54,7 +54,7 @@ record Composer(
       boolean urgent,
       @Nullable Alarm alarm) {
     Kind kind = directory.getKind(id);
-    directory.checkWritable(id);
+    directory.checkWritable(id, alarm != null);
     GroupHead head = kind == Kind.PRIVATE ? null : directory.getHead(id);
     int recipientCount = head == null ? 1 : directory.listRecipients(id, head).size();
     outbox.requireQuota(
@@ -244,7 +244,7 @@ record Composer(
     if (entry.isToGroup() && directory.getKind(id) == Kind.PRIVATE) {
       throw createBlocked(id, "the group's record was lost to damage");
     }
-    directory.checkWritable(id);
+    directory.checkWritable(id, entry.getAlarm() != null);
 
     List<Recipient> recipients = new ArrayList<>(progress.recipients());
     recipients.removeIf(member -> !progress.needsMessage(member));
