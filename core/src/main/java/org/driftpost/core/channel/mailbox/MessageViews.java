@@ -137,7 +137,8 @@ record MessageViews(
         || progress.count(member -> progress.isOutstanding(member) && canReach(member)) == 0) {
       return QueuedReason.NOT_CONNECTED;
     }
-    if (!store.records.hasDiskSpaceWithoutCompaction()) {
+    // A full disk does not hold up an alarm.
+    if (progress.entry().getAlarm() == null && !store.records.hasDiskSpaceWithoutCompaction()) {
       return QueuedReason.STORE_FULL;
     }
     return carrier.needsPosition() ? QueuedReason.NO_POSITION : QueuedReason.NO_PEER;
