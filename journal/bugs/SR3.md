@@ -12,4 +12,5 @@ Each replaced file also left the count of bad sectors, so the limit of 32 KiB wa
 **Cost.** No fsync or write. A reload after a read error reads the log once more. A running node with damage beyond the parity is unavailable for 30 s.
 A hub drops a whole queue file with a bad sector, where it dropped the part from that sector on; the gateways send those packets again.
 
-**Test.** `TransientReadErrorTest`. The simulator now fails reads of the log too, but cannot show this kind, since its disk replaces `FileStorage`.
+**Test.** `TransientReadErrorTest`. The simulator's storage runs now fail reads of the log too, but cannot show this kind, since their disk replaces `FileStorage`.
+Failing reads in conversations was tried and undone: their checkers read the node while the fault is scheduled, and met it themselves.

@@ -197,8 +197,6 @@ final class Device {
       storage.scheduleFault(FaultyStorage.Fault.IO_ERROR, context.drawSkewed(12));
     } else if (context.drawChance(0.6)) {
       storage.scheduleFault(FaultyStorage.Fault.CRASH, context.drawSkewed(20));
-    } else if (allowsErrors) {
-      storage.scheduleFault(FaultyStorage.Fault.READ_ERROR, context.drawSkewed(4));
     }
   }
 

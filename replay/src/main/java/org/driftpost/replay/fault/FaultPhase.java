@@ -84,6 +84,9 @@ final class FaultPhase {
         device.storage.limitFreeSpace(context.drawSkewed(4000));
       }
       device.scheduleDiskFault(hasDiskErrors);
+      if (hasDiskErrors && !device.storage.hasScheduledFault()) {
+        device.storage.scheduleFault(FaultyStorage.Fault.READ_ERROR, context.drawSkewed(4));
+      }
       runAction(device);
       if (step % 2 == 0) {
         device.callNode(Node::handleIdle);

@@ -67,6 +67,10 @@ final class FaultyStorage implements Storage {
     remainingOperationCount = operationCount;
   }
 
+  boolean hasScheduledFault() {
+    return scheduledFault != null;
+  }
+
   /** Returns the fault that was still scheduled, if any. */
   @Nullable Fault cancelFault() {
     Fault fault = scheduledFault;
