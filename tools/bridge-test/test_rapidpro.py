@@ -175,6 +175,15 @@ class ForwardingTest(RapidProTestCase):
         self.wait_for_courier([alarm_text, "backlog"])
         self.assertEqual(len(self.courier.requests), 2)
 
+    def test_alarm_is_not_repeated_if_the_state_directory_takes_no_file(self):
+        self.wait_for_cursor()
+        directory = self.root / "rapidpro.state/accepted"
+        shutil.rmtree(directory)
+        self.addCleanup(directory.mkdir)
+        alarm_text = self.send_alarm("full disk")
+        self.wait_for_cursor()
+        self.assertEqual([text for _, text in self.courier.requests], [alarm_text])
+
     def test_cursor_that_is_set_during_a_request_is_followed(self):
         self.wait_for_cursor()
         self.send_reports(["again"])

@@ -109,13 +109,14 @@ public final class DeliveryReporter {
         return;
       }
       writeTask(name, task.put(STATE, state));
-      queueReport(name);
     }
+    // Before the report, since a resend that answers it needs the hold again.
     for (long number : heldNumbers) {
       node.callDaemon(
           Route.RELEASE_MESSAGE,
           createObject().put("name", holdName).put("sequence_number", number));
     }
+    queueReport(name);
   }
 
   /** The node's state {@code delivered} covers only the members that it has sent the message to. */

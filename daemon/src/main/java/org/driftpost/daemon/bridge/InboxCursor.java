@@ -145,11 +145,20 @@ final class InboxCursor {
       if (number > position) {
         // The cursor has moved back, and keeps the message itself.
         releaseMessage(number);
-      } else if (!heldNumbers.contains(number)) {
-        node.callDaemon(Route.HOLD_MESSAGE, createRequest(number));
+      } else if (!heldNumbers.contains(number) || !listedNumbers.contains(number)) {
+        tryHoldMessage(number);
       }
     }
     return allNumbers.headSet(position, true);
+  }
+
+  /** A full disk must not stop the retries, which need only one of the two lists. */
+  private void tryHoldMessage(long number) {
+    try {
+      holdMessage(number);
+    } catch (IOException | ApiError e) {
+      // The next pass repeats it.
+    }
   }
 
   private void removePassedNumbers() throws IOException {

@@ -186,7 +186,8 @@ final class InboxForwarder {
     for (Long number = alarms.findDueItem();
         number != null && !(hasFailed && System.nanoTime() - sliceStartNanos > RETRY_SLICE_NANOS);
         number = alarms.findDueItem()) {
-      JsonNode alarm = cursor.findMessage(number);
+      // On a full disk, the acceptance is only in memory.
+      JsonNode alarm = cursor.isAcceptedAhead(number) ? null : cursor.findMessage(number);
       IOException failure = alarm == null ? null : forwardMessage(alarm, false);
       if (failure == null) {
         alarms.remove(number);
