@@ -17,6 +17,8 @@ Every call in `core` of a clock's getter was therefore read, with two questions:
 | A restored member's wait; a leaver's keys | Wall | Ended both | [CK3](bugs/CK3.md) |
 | Sealing of items; a list's envelopes and key | Wall | Waited | [CH1](bugs/CH1.md) |
 | A message's dates | Wall | Waited | [HI9](bugs/HI9.md) |
+| A one-time code's expiry | Wall | Stayed valid | [CK6](bugs/CK6.md) |
+| The order of a peer's sessions | The peer's | Waited | [CK5](bugs/CK5.md) |
 | Sealing of receipts and zone updates | Wall | No carrier took them, and they held their space until that date | Removed and repeated |
 | A receipt's delay | Wall | Waited up to 3 days | Drawn again |
 | A vaccine's delay | Wall | Waited until a restart | Monotonic |
@@ -29,5 +31,8 @@ Every call in `core` of a clock's getter was therefore read, with two questions:
 - An eviction for space values copies by the wall clock, as the promises say.
 - A trusted date that is over a day too *early* evicts others' copies whose expiry then seems implausible. Without that rule, copies that were admitted under a late date would hold their space until then. Their authors repeat them.
 - A finished message that was written under a late date keeps that date, so its retention starts only then. The owner can delete it.
+- An update that is installed under a late date drops the keys of a generation that ended in the last 100 h. The relay blocks under them are then unreadable, and their authors repeat them.
+- A fact's time of signing stays in the future. It decides no membership.
+- Outside `core`, the wall clock only dates output, checks a trip's end, and selects the day of a gateway's data cap and of a health report.
 - A stated trip ends at the date that its owner chose, which `status` shows.
 - A zone update that was sealed less than a day ahead is repeated that much later.

@@ -74,7 +74,7 @@ public final class TicketIssuer {
             random.nextBytes(Ticket.SECRET_BYTES),
             now + TICKET_LIFETIME_SECONDS);
     List<IssuedTicket> tickets = new ArrayList<>(issuedTickets);
-    tickets.removeIf(issued -> issued.ticket.hasExpired(now));
+    tickets.removeIf(issued -> hasExpired(issued.ticket));
     if (tickets.size() == MAX_TICKET_COUNT) {
       tickets.remove(getOldestRedeemed(tickets));
     }
@@ -102,11 +102,17 @@ public final class TicketIssuer {
     return states;
   }
 
+  /** A code from a date that has been corrected must not stay valid until that date. */
+  private boolean hasExpired(Ticket ticket) {
+    long now = nowSeconds.getAsLong();
+    return ticket.hasExpired(now) || ticket.expirySeconds() > now + 2 * TICKET_LIFETIME_SECONDS;
+  }
+
   private CodeState getState(IssuedTicket issued) {
     if (Arrays.equals(issued.claimantKey, CONFIRMED)) {
       return CodeState.FINISHED;
     }
-    if (issued.ticket.hasExpired(nowSeconds.getAsLong())) {
+    if (hasExpired(issued.ticket)) {
       return CodeState.EXPIRED;
     }
     return issued.claimantKey.length == 0 ? CodeState.WAITING : CodeState.CLAIMED;
@@ -119,7 +125,7 @@ public final class TicketIssuer {
   public byte @Nullable [] answerClaim(byte[] handshakeHash, byte[] claim) {
     for (IssuedTicket issued : issuedTickets) {
       Ticket ticket = issued.ticket;
-      if (ticket.hasExpired(nowSeconds.getAsLong())) {
+      if (hasExpired(ticket)) {
         continue;
       }
       byte[] key = ticket.openMessage(Message.CLAIM, handshakeHash, claim);

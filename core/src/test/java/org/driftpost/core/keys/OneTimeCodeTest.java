@@ -111,6 +111,19 @@ class OneTimeCodeTest {
   }
 
   @Test
+  void codeFromALateDateEndsWithTheCorrection() {
+    long wallMillis = network.clock.getWallMillis();
+    network.clock.setWallMillis(wallMillis + 365 * 86_400_000L);
+    String lateText = issuer.node.createOneTimeCode().toText();
+    network.clock.setWallMillis(wallMillis);
+    TestDevice phone = createPhone(lateText);
+
+    network.meet(phone, issuer);
+
+    assertThat(getState(phone)).isEqualTo(State.PENDING);
+  }
+
+  @Test
   void phoneThatMissedARotationMovesToTheIssuersVillage() {
     TestDevice phone = enrollPhone(network.addPhone(2), 30);
     NetworkFile rotated =

@@ -20,11 +20,38 @@ public final class FactLog {
   public static final Comparator<Member> MEMBER_ORDER =
       Comparator.comparing(member -> member.getFacts().get(0), Fact.ORDER);
 
+  /** An office has a log with a member or two for each worker. Such a log is searched. */
+  private static final int MAX_UNINDEXED_COUNT = 4;
+
+  /** Neither map is iterated. */
+  private record MemberIndex(
+      LongObjectHashMap<Member> bySubject, LongObjectHashMap<List<Member>> byDevice) {
+    MemberIndex copy() {
+      return new MemberIndex(bySubject.clone(), byDevice.clone());
+    }
+
+    void put(Member member) {
+      bySubject.put(member.getSubject(), member);
+      for (Fact fact : member.getFacts()) {
+        if (fact.getDeviceId() != 0) {
+          List<Member> users = new ArrayList<>(listMembers(fact.getDeviceId()));
+          users.removeIf(user -> user.getSubject() == member.getSubject());
+          insertSorted(users, member, MEMBER_ORDER);
+          byDevice.put(
+              fact.getDeviceId(), users.size() == 1 ? Collections.singletonList(member) : users);
+        }
+      }
+    }
+
+    List<Member> listMembers(long deviceId) {
+      return byDevice.getOrDefault(deviceId, Collections.emptyList());
+    }
+  }
+
   private final LogId id;
 
-  // Only merge changes these, before it returns the log. The two maps are never iterated.
-  private final LongObjectHashMap<Member> bySubject;
-  private final LongObjectHashMap<List<Member>> byDevice;
+  // Only merge changes these, before it returns the log.
+  private @Nullable MemberIndex memberIndex;
   private final ArrayList<Member> members;
 
   /** Without the provisional ones. */
@@ -35,8 +62,6 @@ public final class FactLog {
 
   private FactLog(LogId id) {
     this.id = id;
-    bySubject = new LongObjectHashMap<>(0);
-    byDevice = new LongObjectHashMap<>(0);
     members = new ArrayList<>(0);
     facts = new ArrayList<>(0);
   }
@@ -44,8 +69,7 @@ public final class FactLog {
   /** Copies only arrays, so that a merge visits no member that it does not change. */
   private FactLog(FactLog source) {
     id = source.id;
-    bySubject = source.bySubject.clone();
-    byDevice = source.byDevice.clone();
+    memberIndex = source.memberIndex == null ? null : source.memberIndex.copy();
     members = new ArrayList<>(source.members);
     facts = new ArrayList<>(source.facts);
     inventory = source.inventory;
@@ -83,21 +107,18 @@ public final class FactLog {
   }
 
   private void putMember(Member member) {
-    Member previous = bySubject.put(member.getSubject(), member);
+    Member previous = findMember(member.getSubject());
     if (previous != null) {
       members.remove(Collections.binarySearch(members, previous, MEMBER_ORDER));
       provisionalMemberCount -= previous.isProvisional() ? 1 : 0;
     }
     insertSorted(members, member, MEMBER_ORDER);
     provisionalMemberCount += member.isProvisional() ? 1 : 0;
-    for (Fact fact : member.getFacts()) {
-      if (fact.getDeviceId() != 0) {
-        List<Member> users = new ArrayList<>(listMembers(fact.getDeviceId()));
-        users.removeIf(user -> user.getSubject() == member.getSubject());
-        insertSorted(users, member, MEMBER_ORDER);
-        byDevice.put(
-            fact.getDeviceId(), users.size() == 1 ? Collections.singletonList(member) : users);
-      }
+    if (memberIndex != null) {
+      memberIndex.put(member);
+    } else if (members.size() > MAX_UNINDEXED_COUNT) {
+      memberIndex = new MemberIndex(new LongObjectHashMap<>(), new LongObjectHashMap<>());
+      members.forEach(memberIndex::put);
     }
   }
 
@@ -133,12 +154,32 @@ public final class FactLog {
   }
 
   public @Nullable Member findMember(long subject) {
-    return bySubject.get(subject);
+    if (memberIndex != null) {
+      return memberIndex.bySubject().get(subject);
+    }
+    for (Member member : members) {
+      if (member.getSubject() == subject) {
+        return member;
+      }
+    }
+    return null;
   }
 
   /** Returns the subjects of which any fact names the device. */
   public List<Member> listMembers(long deviceId) {
-    return byDevice.getOrDefault(deviceId, Collections.emptyList());
+    if (memberIndex != null) {
+      return memberIndex.listMembers(deviceId);
+    }
+    List<Member> users = new ArrayList<>(1);
+    for (Member member : members) {
+      for (Fact fact : member.getFacts()) {
+        if (deviceId != 0 && fact.getDeviceId() == deviceId) {
+          users.add(member);
+          break;
+        }
+      }
+    }
+    return users;
   }
 
   /** Returns the Bind that {@code leave} ends, or null if that is unknown. */
@@ -170,7 +211,7 @@ public final class FactLog {
   }
 
   private List<Fact> listFacts(long subject) {
-    Member member = bySubject.get(subject);
+    Member member = findMember(subject);
     return member == null ? Collections.emptyList() : member.getFacts();
   }
 }
