@@ -6,3 +6,4 @@
   A limit from the store's capacity would have stopped upgraded offices that have a small store and a large heap.
 - **What remains:** A node that is started with a smaller heap than it had keeps its contacts, and can still exit. Teams and introductions add contacts beyond the limit, within their own limits.
 - **Test:** `ContactCapacityTest`.
+- **0.6.0:** Still open. [An office](../office-heap.md) takes half the heap, but every contact stays in memory.
