@@ -82,7 +82,10 @@ public final class Fact {
   private final long[] parents;
   private final long[] earlierUsers;
   private final long deviceId;
-  private final Profile profile;
+
+  /** An office has 200,000 facts, so the profile stays in {@link #content} until it is needed. */
+  private final int profileOffset;
+
   private final int endSeconds;
 
   /** Skips the bytes that follow the known fields. */
@@ -93,7 +96,7 @@ public final class Fact {
   private Fact(long issuerId, byte[] content, byte[] signature, boolean isLocal, boolean isVoid) {
     this.isVoid = isVoid;
     this.content = content;
-    this.signature = signature;
+    this.signature = signature.length == 0 ? NO_BYTES : signature;
     this.isLocal = isLocal;
     hash = readHash(ByteBuffer.wrap(Sha256.hash(content)));
     ByteBuffer input = ByteBuffer.wrap(content);
@@ -102,10 +105,12 @@ public final class Fact {
     kind = isVoid ? Kind.UNKNOWN : Kind.values()[code];
     position = Fields.getLongVarint(input);
     subject = input.getLong();
-    parents = new long[Fields.getUnsignedByte(input)];
+    int parentCount = Fields.getUnsignedByte(input);
+    parents = parentCount == 0 ? Fields.NO_LONGS : new long[parentCount];
     Arrays.setAll(parents, index -> readHash(input));
     earlierUsers = Fields.getLongList(input);
-    profile = kind == Kind.BIND ? readProfile(input) : NO_PROFILE;
+    profileOffset = input.position();
+    Profile profile = kind == Kind.BIND ? readProfile(input) : NO_PROFILE;
     deviceId = kind == Kind.BIND ? Fields.hash64(profile.key()) : isRetire() ? input.getLong() : 0;
     boolean isEnd = isRetire() || kind == Kind.REMOVE;
     endSeconds = isEnd && input.remaining() >= Integer.BYTES ? input.getInt() : 0;
@@ -164,11 +169,11 @@ public final class Fact {
 
   /** Returns whether this Leave of {@code bind} comes from that member, perhaps through others. */
   public boolean isAuthenticLeave(Fact bind, long senderId) {
-    if (bind.profile.tokenHash() == 0) {
+    if (bind.getProfile().tokenHash() == 0) {
       return senderId == bind.deviceId && equals(bind.createLeave(NO_BYTES));
     }
     byte[] token = Arrays.copyOfRange(content, content.length - LEAVE_TOKEN_BYTES, content.length);
-    return Fields.hash64(token) == bind.profile.tokenHash() && equals(bind.createLeave(token));
+    return Fields.hash64(token) == bind.getProfile().tokenHash() && equals(bind.createLeave(token));
   }
 
   Fact sign(byte[] privateKey) {
@@ -309,7 +314,9 @@ public final class Fact {
 
   /** Returns an empty profile unless it is a Bind. */
   public Profile getProfile() {
-    return profile;
+    return kind == Kind.BIND
+        ? readProfile(ByteBuffer.wrap(content, profileOffset, content.length - profileOffset))
+        : NO_PROFILE;
   }
 
   private static long readHash(ByteBuffer input) {
@@ -353,6 +360,6 @@ public final class Fact {
         subject,
         deviceId,
         Arrays.stream(parents).mapToObj(Long::toHexString).collect(Collectors.toList()),
-        profile.name());
+        getProfile().name());
   }
 }
