@@ -24,6 +24,7 @@ public final class CacheManifest {
   private final SharedStorage storage;
   private final List<Segment> segments;
   private byte[] metadata = EMPTY;
+  private Runnable metadataFlusher = () -> {};
   private long position;
 
   /** The position at the first load since the metadata was set, or {@link #NO_POSITION}. */
@@ -49,6 +50,18 @@ public final class CacheManifest {
     metadata = newMetadata;
     frozenPosition = NO_POSITION;
     writeFile(computePositions());
+  }
+
+  /**
+   * Registers what stores changed metadata. It runs before each save of the copies' state, whose
+   * acknowledgments hold only together with that metadata.
+   */
+  public void setMetadataFlusher(Runnable flusher) {
+    metadataFlusher = flusher;
+  }
+
+  void flushMetadata() {
+    metadataFlusher.run();
   }
 
   /**

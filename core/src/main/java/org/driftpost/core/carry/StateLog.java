@@ -10,7 +10,7 @@ import org.bouncycastle.util.Pack;
 /**
  * The file of {@link CacheState}: a snapshot, and then batches of changes. Each is a kind (1 byte),
  * a length (4), a body and a checksum (4). A new snapshot starts the next file. Only snapshots and
- * the first changes of a stay are synced, and an I/O error never reaches the caller.
+ * the first changes of a stay are synced unasked, and an I/O error never reaches the caller.
  */
 final class StateLog {
   private static final String PREFIX = SharedStorage.CACHE_PREFIX + "state";
@@ -82,6 +82,14 @@ final class StateLog {
         storage.sync(fileName);
         stayEnded = false;
       }
+    } catch (IOException e) {
+      fileBytes = -1;
+    }
+  }
+
+  void syncFile() {
+    try {
+      storage.sync(fileName);
     } catch (IOException e) {
       fileBytes = -1;
     }

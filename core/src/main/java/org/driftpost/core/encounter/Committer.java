@@ -31,6 +31,10 @@ public final class Committer {
     dependentActions.add(action);
   }
 
+  public boolean isCommitDue() {
+    return due;
+  }
+
   public void commitIfDue() {
     if (due) {
       commit();

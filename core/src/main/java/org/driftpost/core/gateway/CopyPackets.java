@@ -8,6 +8,7 @@ import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.encounter.CopyReceiver;
 import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
@@ -66,21 +67,27 @@ final class CopyPackets {
     if (!node.receiver().isAdmissible(body, offset)) {
       return Outcome.REJECTED;
     }
-    int slot =
-        node.receiver()
-            .storeCached(
-                body, offset, 0, (zone, length) -> node.policy().reserveArrival(senderId, length));
+    CopyIndex index = node.copies().getCopies(Label.LOCAL);
+    boolean urgent = (body[offset - 2] & 1) != 0;
+    // The quota leaves more of the cache than the urgent copies may take.
+    CopyReceiver.Reservation reservation =
+        urgent && node.copies().hasUrgentSpace(index)
+            ? node.policy()::reserveCached
+            : (zone, length) -> node.policy().reserveArrival(senderId, length);
+    int slot = node.receiver().storeCached(body, offset, 0, reservation);
     if (slot == CopyIndex.ABSENT) {
       return Outcome.FULL;
     }
-    CopyIndex index = node.copies().getCopies(Label.LOCAL);
-    custody.handleReceived(index, slot, body[offset - 1] & 0xff, (body[offset - 2] & 1) != 0);
+    custody.handleReceived(index, slot, body[offset - 1] & 0xff, urgent);
     return Outcome.STORED;
   }
 
-  /** Makes the copies durable, and returns the body that reports {@code outcomes}. */
-  static byte[] encodeOutcomes(NodeParts node, EpochLedger epochs, Map<Long, Outcome> outcomes) {
-    node.committer().commitIfDue();
+  /**
+   * Makes the copies durable, and returns the body that reports {@code outcomes}. Deliveries must
+   * have been committed.
+   */
+  static byte[] encodeOutcomes(
+      NodeParts node, GatewayCustody custody, EpochLedger epochs, Map<Long, Outcome> outcomes) {
     // First, because a failed write removes its copies from the index.
     boolean durable = node.copies().trySyncCache();
     FieldWriter body = new FieldWriter().writeUnsigned(epochs.reportPosition());
@@ -90,9 +97,16 @@ final class CopyPackets {
           if (vaccine != null) {
             body.writeUnsigned(Outcome.VACCINATED.ordinal()).writeBytes(vaccine);
           } else {
+            // A vaccine that no link may see yet: the copy needs neither space nor a visitor.
+            boolean delivered = node.copies().getVaccines(Label.PRIVATE).contains(address);
+            if (delivered) {
+              custody.handleDelivery(address);
+            }
             boolean stored =
-                outcome == Outcome.STORED && durable && hasCopy(node.copies(), address);
-            Outcome reported = stored || outcome == Outcome.REJECTED ? outcome : Outcome.FULL;
+                delivered
+                    || (outcome == Outcome.STORED && durable && hasCopy(node.copies(), address));
+            Outcome reported =
+                stored ? Outcome.STORED : outcome == Outcome.REJECTED ? outcome : Outcome.FULL;
             body.writeUnsigned(reported.ordinal()).writeBytes(Pack.longToBigEndian(address));
           }
         });

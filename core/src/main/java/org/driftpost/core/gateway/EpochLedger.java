@@ -39,7 +39,13 @@ final class EpochLedger {
 
   private static final Checkpoint UNKNOWN = new Checkpoint(0, 0);
 
+  /** In the stored form, an entry with this hub ID has a peer's zone in place of an epoch. */
+  private static final long ZONE_ENTRY_ID = 0;
+
   private final Gateway gateway;
+
+  /** The gateways, and their zones, for which the copies' acknowledgment flags hold. */
+  private final Map<Long, Integer> zonesByPeer = new HashMap<>();
 
   /** The ends of this gateway's previous epochs, newest first. */
   private final List<Checkpoint> history = new ArrayList<>();
@@ -78,7 +84,14 @@ final class EpochLedger {
               .readAll(FieldReader::readLong));
     }
     while (reader.hasRemaining()) {
-      getCheckpoints(reader.readLong()).put(reader.readLong(), Checkpoint.read(reader));
+      long peerId = reader.readLong();
+      long hubId = reader.readLong();
+      Checkpoint checkpoint = Checkpoint.read(reader);
+      if (hubId == ZONE_ENTRY_ID) {
+        zonesByPeer.put(peerId, (int) checkpoint.epochId());
+      } else {
+        getCheckpoints(peerId).put(hubId, checkpoint);
+      }
     }
   }
 
@@ -120,9 +133,9 @@ final class EpochLedger {
       epochId = gateway.random.nextLong();
       history.clear();
     }
-    if (checkpointsByPeer.size() > MAX_PEER_COUNT) {
-      checkpointsByPeer.keySet().removeIf(peerId -> !isKnownPeer.test(peerId));
-      repeatPeerIds.retainAll(checkpointsByPeer.keySet());
+    if (Math.max(checkpointsByPeer.size(), zonesByPeer.size()) > MAX_PEER_COUNT) {
+      List.of(checkpointsByPeer.keySet(), zonesByPeer.keySet(), repeatPeerIds)
+          .forEach(peerIds -> peerIds.removeIf(peerId -> !isKnownPeer.test(peerId)));
     }
     FieldWriter repeats = new FieldWriter();
     repeatPeerIds.forEach(repeats::writeUnsigned);
@@ -136,6 +149,10 @@ final class EpochLedger {
             checkpoints.forEach(
                 (hubId, checkpoint) ->
                     checkpoint.write(writer.writeUnsigned(peerId).writeUnsigned(hubId))));
+    zonesByPeer.forEach(
+        (peerId, zone) ->
+            new Checkpoint(zone, 0)
+                .write(writer.writeUnsigned(peerId).writeUnsigned(ZONE_ENTRY_ID)));
     getManifest().setMetadata(writer.toByteArray());
     stored = true;
     changed = false;
@@ -143,6 +160,35 @@ final class EpochLedger {
     reportedPosition = 0;
     nextSaveMillis = gateway.getNowMillis() + SAVE_INTERVAL_MILLIS;
     return lost;
+  }
+
+  /**
+   * Records the peer's zone, and returns whether the peer is new there, so that it has had none of
+   * the acknowledged copies. A ledger of release 0.5.0 has only the peer's checkpoints.
+   */
+  boolean addPeer(long peerId, int zone) {
+    Integer previous = zonesByPeer.put(peerId, zone);
+    boolean unchanged = previous != null && previous == zone;
+    changed |= !unchanged;
+    return !unchanged && (previous != null || !checkpointsByPeer.containsKey(peerId));
+  }
+
+  /** Forgets the peers that {@code members} omits or has in another zone; returns their zones. */
+  Set<Integer> removeFormerPeers(Map<Long, Credentials.Member> members) {
+    Set<Integer> formerZones = new HashSet<>();
+    new HashMap<>(zonesByPeer)
+        .forEach(
+            (peerId, zone) -> {
+              Credentials.Member member = members.get(peerId);
+              if (member == null || member.zone() != zone) {
+                formerZones.add(zone);
+                zonesByPeer.remove(peerId);
+                checkpointsByPeer.remove(peerId);
+                repeatPeerIds.remove(peerId);
+                changed = true;
+              }
+            });
+    return formerZones;
   }
 
   /** Records the {@link #reportPosition} of a peer's acknowledgment. */

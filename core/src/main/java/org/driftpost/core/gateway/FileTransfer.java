@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import org.driftpost.core.gateway.FileDownloads.FileOffer;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.FieldReader;
 import org.driftpost.core.network.FieldWriter;
 import org.driftpost.core.network.NetworkFile;
@@ -89,11 +88,7 @@ final class FileTransfer {
       if (!gateway.credentials.network.isSupersededBy(file) || file.isRelayEdition()) {
         throw new MalformedDataException("the peer's file is no later version of this network's");
       }
-      try {
-        gateway.installNetwork(file);
-      } catch (RefusedException storeIsFull) {
-        // The copies still cross. The next connection, or the next file, brings another attempt.
-      }
+      gateway.installNetwork(file);
     }
   }
 

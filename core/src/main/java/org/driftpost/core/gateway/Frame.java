@@ -48,6 +48,12 @@ record Frame(byte[] bytes, Consumer<Boolean> outcomeListener) {
   /** A record of the transfer of the app's release. */
   static final byte RELEASE = 13;
 
+  /** From a hub: the ID of a gateway for which it had dropped a packet, and that now takes more. */
+  static final byte RESUME = 14;
+
+  /** To a hub whose hello offers it: a {@link #PACKET} that overtakes the other queued ones. */
+  static final byte URGENT_PACKET = 15;
+
   Frame(byte[] bytes) {
     this(bytes, confirmed -> {});
   }

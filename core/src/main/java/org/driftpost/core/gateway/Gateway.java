@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.encounter.NodeParts;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.AppRelease;
 import org.driftpost.core.network.GatewayKeys;
 import org.driftpost.core.network.NetworkFile;
@@ -40,6 +42,8 @@ public final class Gateway {
   private static final long RELEASE_CAP_DIVISOR = 8;
 
   private static final long DAY_MILLIS = 86_400_000;
+
+  private static final long INSTALL_RETRY_MILLIS = 60_000;
 
   /** What a gateway needs of its node. */
   public interface Host {
@@ -84,6 +88,11 @@ public final class Gateway {
   private final Set<GatewayConnection> connections = new LinkedHashSet<>();
   private Uplink uplink;
   private @Nullable Hub hub;
+
+  /** A later network file that the store has not taken, or null. */
+  private @Nullable NetworkFile unstoredNetwork;
+
+  private long installRetryMillis;
 
   /** The two ends of the connection from the uplink to this node's own hub, or none. */
   private List<GatewayConnection> loopback = List.of();
@@ -146,10 +155,16 @@ public final class Gateway {
 
   /** Runs what is due, and returns the monotonic time of the next call at the latest. */
   public long poll() {
+    if (unstoredNetwork != null && getNowMillis() >= installRetryMillis) {
+      installNetwork(unstoredNetwork);
+    }
     boolean hasUplink = hasUplink();
     long nowMillis = getNowMillis();
     connections.removeIf(GatewayConnection::hasEnded);
     long deadlineMillis = hub == null ? Long.MAX_VALUE : hub.runTimers(nowMillis);
+    if (unstoredNetwork != null) {
+      deadlineMillis = Math.min(deadlineMillis, installRetryMillis);
+    }
     for (GatewayConnection connection : connections) {
       deadlineMillis = Math.min(deadlineMillis, connection.runTimers(nowMillis));
     }
@@ -157,6 +172,11 @@ public final class Gateway {
       deadlineMillis = Math.min(deadlineMillis, uplink.runTimers(nowMillis));
     }
     return hasUplink && hub != null && runLoopback() ? nowMillis : deadlineMillis;
+  }
+
+  /** Returns whether a later network file has arrived, for which the store or disk has no space. */
+  public boolean hasUnstoredNetwork() {
+    return unstoredNetwork != null;
   }
 
   /** Returns whether the uplink has queued all that is new. */
@@ -182,7 +202,7 @@ public final class Gateway {
    */
   public void close() {
     closeConnections();
-    uplink.close();
+    uplink.flushEpochs();
     if (hub != null) {
       hub.close();
     }
@@ -213,7 +233,10 @@ public final class Gateway {
     NodeParts current = host.getParts();
     boolean reloaded = current.copies() != node.copies();
     node = current;
-    if (!reloaded && findOwnZone() == credentials.zone) {
+    if (unstoredNetwork != null && !node.network().isSupersededBy(unstoredNetwork)) {
+      unstoredNetwork = null;
+    }
+    if (!reloaded && findOwnZone() == credentials.zone && selectNetwork() == credentials.network) {
       return;
     }
     Credentials previous = credentials;
@@ -242,10 +265,21 @@ public final class Gateway {
   private Credentials createCredentials() {
     byte[] key = node.keyring().deriveGatewayKey();
     return new Credentials(
-        node.network(),
+        selectNetwork(),
         key == null ? settings.fallbackKey() : key,
         settings.sharedKey(),
         findOwnZone());
+  }
+
+  /**
+   * A hub obeys a file that it cannot store. An uplink needs the zones that the node has loaded.
+   */
+  private NetworkFile selectNetwork() {
+    boolean isOnlyHub =
+        hub != null
+            && node.keyring().findGatewayZone() == MovementTracker.NO_ZONE
+            && settings.sharedKey() == null;
+    return unstoredNetwork != null && isOnlyHub ? unstoredNetwork : node.network();
   }
 
   private int findOwnZone() {
@@ -274,7 +308,16 @@ public final class Gateway {
   }
 
   void installNetwork(NetworkFile file) {
-    host.installNetwork(file);
+    refreshNode();
+    if (node.network().isSupersededBy(file)) {
+      unstoredNetwork = file;
+      installRetryMillis = getNowMillis() + INSTALL_RETRY_MILLIS;
+      try {
+        host.installNetwork(file);
+      } catch (RefusedException | StorageException storeIsFull) {
+        // The copies still cross, and poll tries again.
+      }
+    }
     refreshNode();
   }
 

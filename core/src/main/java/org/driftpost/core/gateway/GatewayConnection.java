@@ -44,9 +44,16 @@ public final class GatewayConnection {
   /** Above what a window can have. Bounds the memory for a peer that never reads or confirms. */
   private static final int MAX_UNCONFIRMED_COUNT = 65_536;
 
+  /** A bit of the hello's features: the sender takes {@link Frame#URGENT_PACKET}. */
+  private static final long URGENT_PACKET_FEATURE = 1;
+
   /** What follows the handshake. */
   private record Peer(
-      Credentials.Member member, byte[] proof, long instanceId, FileTransfer files) {}
+      Credentials.Member member,
+      byte[] proof,
+      long instanceId,
+      long features,
+      FileTransfer files) {}
 
   private final Gateway gateway;
   private final boolean dialer;
@@ -203,6 +210,15 @@ public final class GatewayConnection {
     return Objects.requireNonNull(peer).instanceId();
   }
 
+  boolean supportsUrgentPackets() {
+    return (Objects.requireNonNull(peer).features() & URGENT_PACKET_FEATURE) != 0;
+  }
+
+  /** Returns whether the peer has a later network file than this node. */
+  boolean isPeerNewer() {
+    return Objects.requireNonNull(peer).files().isPeerNewer();
+  }
+
   long getTimeoutMillis() {
     return window.getTimeoutMillis();
   }
@@ -255,8 +271,8 @@ public final class GatewayConnection {
     FieldWriter hello = initialOffer.encode(new FieldWriter());
     hello.writeUnsigned(gateway.maxWindowBytes).writeUnsigned(gateway.instanceId);
     hello.writeUnsigned(Credentials.encodeZone(own.zone));
-    output.add(
-        stream.sealFrame(hello.writeLengthPrefixed(own.createProof(own.publicKey)).toByteArray()));
+    hello.writeLengthPrefixed(own.createProof(own.publicKey)).writeUnsigned(URGENT_PACKET_FEATURE);
+    output.add(stream.sealFrame(hello.toByteArray()));
   }
 
   private void handleHello(FieldReader hello) {
@@ -267,7 +283,8 @@ public final class GatewayConnection {
         new Credentials.Member(stream.getPeerKey(), gateway.credentials.readZone(hello));
     FileTransfer files =
         new FileTransfer(gateway, member.getId(), initialOffer, offer, this::queueFrame);
-    peer = new Peer(member, hello.readLengthPrefixed(), instanceId, files);
+    byte[] proof = hello.readLengthPrefixed();
+    peer = new Peer(member, proof, instanceId, hello.hasRemaining() ? hello.readLong() : 0, files);
     window =
         new FrameWindow(
             Math.min(gateway.maxWindowBytes, peerWindowBytes),

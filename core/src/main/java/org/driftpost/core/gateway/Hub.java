@@ -3,6 +3,7 @@ package org.driftpost.core.gateway;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,9 @@ final class Hub {
     /** First the one that last connected, or took a packet from the queues. */
     final LongArrayList instanceIds = new LongArrayList();
 
+    /** The gateways of which this one is yet to get a {@link Frame#RESUME}. */
+    final Set<Long> resumedIds = new LinkedHashSet<>();
+
     void markActive(long instanceId) {
       instanceIds.removeElement(instanceId);
       instanceIds.insert(0, instanceId);
@@ -57,6 +61,9 @@ final class Hub {
 
   /** By sender, the packets that have arrived while {@link #frozen}. */
   private final Map<Long, List<Runnable>> deferredAppends = new TreeMap<>();
+
+  /** By recipient, the senders whose packets were dropped while it was absent or had a backlog. */
+  private final Map<Long, Set<Long>> pausedSendersByRecipient = new HashMap<>();
 
   private boolean frozen;
   private long sweepMillis;
@@ -124,6 +131,10 @@ final class Hub {
     if (nowMillis >= sweepMillis) {
       queues.deleteUnusedSegments();
       recipientsById.keySet().removeIf(id -> !isMember(id) && !isConnected(id));
+      // With a shared key, a recipient may not have connected since the start.
+      pausedSendersByRecipient
+          .keySet()
+          .removeIf(id -> !isMember(id) && !gateway.credentials.usesSharedKey());
       sweepMillis = nowMillis + IDLE_SWEEP_MILLIS;
     }
     return sweepMillis;
@@ -145,6 +156,24 @@ final class Hub {
 
   private void scheduleSweep() {
     sweepMillis = Math.min(sweepMillis, gateway.getNowMillis() + SWEEP_MILLIS);
+  }
+
+  private void addPausedSender(long recipientId, long senderId) {
+    if (isMember(recipientId) || pausedSendersByRecipient.size() < MAX_UNLISTED_COUNT) {
+      pausedSendersByRecipient
+          .computeIfAbsent(recipientId, id -> new LinkedHashSet<>())
+          .add(senderId);
+    }
+  }
+
+  private void resumeSenders(long recipientId) {
+    Set<Long> senderIds = pausedSendersByRecipient.remove(recipientId);
+    for (long senderId : senderIds == null ? Set.<Long>of() : senderIds) {
+      Recipient sender = recipientsById.get(senderId);
+      if (sender != null) {
+        sender.resumedIds.add(recipientId);
+      }
+    }
   }
 
   private boolean isConnected(long id) {
@@ -206,7 +235,8 @@ final class Hub {
 
     @Override
     public void handleFrame(byte kind, FieldReader body) {
-      if (kind != Frame.PACKET) {
+      boolean urgent = kind == Frame.URGENT_PACKET;
+      if (kind != Frame.PACKET && !urgent) {
         return;
       }
       long recipientId = Frame.readFixedLong(body);
@@ -217,20 +247,24 @@ final class Hub {
       if (frozen) {
         deferredAppends
             .computeIfAbsent(id, senderId -> new ArrayList<>())
-            .add(() -> appendPacket(recipientId, packet));
+            .add(() -> appendPacket(recipientId, packet, urgent));
       } else {
-        appendPacket(recipientId, packet);
+        appendPacket(recipientId, packet, urgent);
       }
     }
 
-    private void appendPacket(long recipientId, byte[] packet) {
+    private void appendPacket(long recipientId, byte[] packet, boolean urgent) {
       if (!isMember(recipientId)
-          || !queues.tryAppend(id, recipientId, packet, isConnected(recipientId))) {
+          || !queues.tryAppend(id, recipientId, packet, urgent, isConnected(recipientId))) {
         droppedCount++;
         // The next sweep lets a disk that has failed be tried again.
         scheduleSweep();
         if (droppedRecipientIds.size() < MAX_DROPPED_COUNT) {
           droppedRecipientIds.add(recipientId);
+        }
+        // Otherwise the recipient can free no space, and a resumed sender would only loop.
+        if (!isConnected(recipientId) || queues.hasPackets(recipientId)) {
+          addPausedSender(recipientId, id);
         }
       }
     }
@@ -250,6 +284,16 @@ final class Hub {
         return new Frame(
             Frame.encode(Frame.DROPPED, removeFirstId(droppedRecipientIds), new byte[0]));
       }
+      if (!recipient.resumedIds.isEmpty()) {
+        long resumedId = removeFirstId(recipient.resumedIds);
+        return new Frame(
+            Frame.encode(Frame.RESUME, resumedId, new byte[0]),
+            confirmed -> {
+              if (!confirmed) {
+                recipient.resumedIds.add(resumedId);
+              }
+            });
+      }
       if (sharingDetected) {
         sharingDetected = false;
         return new Frame(new byte[] {Frame.CODE_SHARED});
@@ -261,6 +305,9 @@ final class Hub {
       HubQueues.Packet packet = recipient.sessions.peek() == this ? queues.pollPacket(id) : null;
       if (packet != null) {
         return createPacketFrame(packet);
+      }
+      if (!queues.hasPackets(id)) {
+        resumeSenders(id);
       }
       boolean wasDrained = drained;
       drained = true;

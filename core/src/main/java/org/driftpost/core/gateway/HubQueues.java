@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A hub's packets, in a series of append-only files for each recipient. Memory has only their
- * locations, by sender, so that senders take turns. Nothing is synced and no error is reported: a
- * sender keeps its copies, and repeats what a hub has lost.
+ * locations, by sender, so that senders take turns, after the urgent packets. Nothing is synced and
+ * no error is reported: a sender keeps its copies, and repeats what a hub has lost.
  */
 final class HubQueues {
   /** Hosts treat files with this prefix as disposable. */
@@ -38,6 +38,11 @@ final class HubQueues {
 
   /** The sender's ID, the hour of arrival and the packet's length. */
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES + Short.BYTES;
+
+  /** Marks an urgent packet in the header's length, and in its location. */
+  private static final int URGENT_LENGTH_BIT = 1 << 15;
+
+  private static final long URGENT_LOCATION_BIT = 1L << 31;
 
   /** Bounds the memory for locations by a sixteenth of the capacity. */
   private static final int MIN_CHARGED_BYTES = 128;
@@ -86,7 +91,17 @@ final class HubQueues {
     int nextSegmentNumber;
 
     /** The flows that have packets, by sender. The first has the next turn. */
-    final LinkedHashMap<Long, Flow> flows = new LinkedHashMap<>();
+    final Map<Long, Flow> ordinaryFlows = new LinkedHashMap<>();
+
+    final Map<Long, Flow> urgentFlows = new LinkedHashMap<>();
+
+    Map<Long, Flow> getFlows(boolean urgent) {
+      return urgent ? urgentFlows : ordinaryFlows;
+    }
+
+    boolean hasPackets() {
+      return !urgentFlows.isEmpty() || !ordinaryFlows.isEmpty();
+    }
   }
 
   private final Storage storage;
@@ -132,20 +147,27 @@ final class HubQueues {
   }
 
   long countWaitingRecipients() {
-    return queuesByRecipient.values().stream().filter(queue -> !queue.flows.isEmpty()).count();
+    return queuesByRecipient.values().stream().filter(Queue::hasPackets).count();
+  }
+
+  boolean hasPackets(long recipientId) {
+    Queue queue = queuesByRecipient.get(recipientId);
+    return queue != null && queue.hasPackets();
   }
 
   /**
    * Stores a packet, or returns false if the sender is over its share or the disk fails. With
    * {@code mayUseMemory}, the heap takes the place of a disk that fails.
    */
-  boolean tryAppend(long senderId, long recipientId, byte[] packet, boolean mayUseMemory) {
+  boolean tryAppend(
+      long senderId, long recipientId, byte[] packet, boolean urgent, boolean mayUseMemory) {
     Queue queue = getQueue(recipientId);
-    if (!hasSpace(senderId, queue.flows.get(senderId), getChargedBytes(packet.length))) {
+    if (!hasSpace(senderId, queue.getFlows(urgent).get(senderId), getChargedBytes(packet.length))) {
       return false;
     }
     ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + packet.length);
-    entry.putLong(senderId).putInt(getNowHour()).putChar((char) packet.length).put(packet);
+    char markedLength = (char) (packet.length | (urgent ? URGENT_LENGTH_BIT : 0));
+    entry.putLong(senderId).putInt(getNowHour()).putChar(markedLength).put(packet);
     Segment segment = getWritableSegment(queue, recipientId);
     if (segment.memory == null && !tryWrite(segment, entry.array())) {
       segment = getWritableSegment(queue, recipientId);
@@ -156,7 +178,7 @@ final class HubQueues {
       segment.sealed = true;
       return false;
     }
-    indexPacket(queue, queue.segments.lastKey(), senderId, getNowHour(), packet.length);
+    indexPacket(queue, queue.segments.lastKey(), senderId, getNowHour(), packet.length, urgent);
     return true;
   }
 
@@ -198,9 +220,10 @@ final class HubQueues {
   /** Returns the oldest packet of the sender whose turn it is, or null. */
   @Nullable Packet pollPacket(long recipientId) {
     Queue queue = queuesByRecipient.get(recipientId);
-    while (queue != null && !queue.flows.isEmpty()) {
-      long senderId = queue.flows.keySet().iterator().next();
-      long location = removeFirstLocation(queue, senderId);
+    while (queue != null && queue.hasPackets()) {
+      Map<Long, Flow> flows = queue.getFlows(!queue.urgentFlows.isEmpty());
+      long senderId = flows.keySet().iterator().next();
+      long location = removeFirstLocation(flows, senderId);
       Segment segment = Objects.requireNonNull(queue.segments.get(getSegmentNumber(location)));
       byte[] bytes = new byte[getLength(location)];
       try {
@@ -241,7 +264,8 @@ final class HubQueues {
         }
       }
       if (hasExpired) {
-        removeDeletedLocations(queue);
+        removeDeletedLocations(queue, queue.urgentFlows);
+        removeDeletedLocations(queue, queue.ordinaryFlows);
       }
     }
     queuesByRecipient.values().removeIf(queue -> queue.segments.isEmpty());
@@ -264,11 +288,11 @@ final class HubQueues {
     }
   }
 
-  private void removeDeletedLocations(Queue queue) {
-    for (long senderId : new ArrayList<>(queue.flows.keySet())) {
-      int count = Objects.requireNonNull(queue.flows.get(senderId)).locations.size();
+  private void removeDeletedLocations(Queue queue, Map<Long, Flow> flows) {
+    for (long senderId : new ArrayList<>(flows.keySet())) {
+      int count = Objects.requireNonNull(flows.get(senderId)).locations.size();
       for (int i = 0; i < count; i++) {
-        long location = removeFirstLocation(queue, senderId);
+        long location = removeFirstLocation(flows, senderId);
         if (queue.segments.containsKey(getSegmentNumber(location))) {
           chargeFlow(queue, senderId, location).locations.addLast(location);
         }
@@ -277,21 +301,24 @@ final class HubQueues {
   }
 
   /** Also moves the sender's turn to the end. */
-  private long removeFirstLocation(Queue queue, long senderId) {
-    Flow flow = Objects.requireNonNull(queue.flows.remove(senderId));
+  private long removeFirstLocation(Map<Long, Flow> flows, long senderId) {
+    Flow flow = Objects.requireNonNull(flows.remove(senderId));
     long location = flow.locations.removeFirst();
     flow.chargedBytes -= getChargedBytes(getLength(location));
     chargedBytesBySender.addTo(senderId, -getChargedBytes(getLength(location)));
     packetCount--;
     if (!flow.locations.isEmpty()) {
-      queue.flows.put(senderId, flow);
+      flows.put(senderId, flow);
     }
     return location;
   }
 
   /** Returns the flow, to which the caller adds {@code location}. */
   private Flow chargeFlow(Queue queue, long senderId, long location) {
-    Flow flow = queue.flows.computeIfAbsent(senderId, id -> new Flow());
+    Flow flow =
+        queue
+            .getFlows((location & URGENT_LOCATION_BIT) != 0)
+            .computeIfAbsent(senderId, id -> new Flow());
     flow.chargedBytes += getChargedBytes(getLength(location));
     chargedBytesBySender.addTo(senderId, getChargedBytes(getLength(location)));
     packetCount++;
@@ -299,10 +326,12 @@ final class HubQueues {
   }
 
   /** Indexes the entry at the end of a segment. */
-  private void indexPacket(Queue queue, int segmentNumber, long senderId, int hour, int length) {
+  private void indexPacket(
+      Queue queue, int segmentNumber, long senderId, int hour, int length, boolean urgent) {
     Segment segment = Objects.requireNonNull(queue.segments.get(segmentNumber));
     long location =
         (long) segmentNumber << 32 | (long) (segment.size + HEADER_BYTES) << 12 | length;
+    location |= urgent ? URGENT_LOCATION_BIT : 0;
     chargeFlow(queue, senderId, location).locations.addLast(location);
     segment.size += HEADER_BYTES + length;
     segment.chargedBytes += getChargedBytes(length);
@@ -335,11 +364,12 @@ final class HubQueues {
     while (content.remaining() >= HEADER_BYTES) {
       long senderId = content.getLong();
       int hour = content.getInt();
-      int length = content.getChar();
+      int markedLength = content.getChar();
+      int length = markedLength & ~URGENT_LENGTH_BIT;
       if (length == 0 || length > Math.min(content.remaining(), Hub.MAX_PACKET_BYTES)) {
         return;
       }
-      indexPacket(getQueue(recipientId), number, senderId, hour, length);
+      indexPacket(getQueue(recipientId), number, senderId, hour, length, length != markedLength);
       ((Buffer) content).position(content.position() + length);
     }
   }
@@ -361,7 +391,7 @@ final class HubQueues {
   }
 
   private static int getOffset(long location) {
-    return (int) location >>> 12;
+    return (int) (location & ~URGENT_LOCATION_BIT) >>> 12;
   }
 
   private static int getLength(long location) {

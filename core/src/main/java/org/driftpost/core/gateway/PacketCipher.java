@@ -22,6 +22,9 @@ final class PacketCipher {
   /** The sender has started an epoch of its {@link EpochLedger}. */
   static final byte EPOCH = 4;
 
+  /** The sender has handled the {@link #EPOCH} packet with this number. */
+  static final byte EPOCH_CONFIRMATION = 5;
+
   private static final byte[] EMPTY = {};
 
   private final long peerId;
@@ -37,8 +40,12 @@ final class PacketCipher {
 
   /** Returns the frame for a hub. A reply has the {@code number} of the packet that it answers. */
   byte[] sealPacket(byte kind, long number, byte[] body) {
+    return sealPacket(Frame.PACKET, kind, number, body);
+  }
+
+  byte[] sealPacket(byte frameKind, byte kind, long number, byte[] body) {
     byte[] sealed = Siv.seal(sendKey, EMPTY, Frame.encode(kind, number, body));
-    return Frame.encode(Frame.PACKET, peerId, sealed);
+    return Frame.encode(frameKind, peerId, sealed);
   }
 
   /** Returns the kind, the number and the body, or null if {@code sealed} is not authentic. */

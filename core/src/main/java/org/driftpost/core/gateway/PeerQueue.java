@@ -1,7 +1,6 @@
 package org.driftpost.core.gateway;
 
-import com.carrotsearch.hppc.IntArrayDeque;
-import com.carrotsearch.hppc.LongArrayDeque;
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * and the reply shows which packets are lost. Not stored: losing it only repeats copies.
  */
 final class PeerQueue {
-  /** Below a hub's share for one sender and recipient, and above a day's copies between them. */
-  private static final int MAX_WINDOW_BYTES = 4_000_000;
-
   /** The silence after which the next nearest gateway also gets this one's copies. */
   private static final long OFF_MILLIS = 6 * 3_600_000;
 
@@ -33,7 +29,10 @@ final class PeerQueue {
 
   private static final long MAX_PROBE_DELAY_MILLIS = 6 * 3_600_000;
   private static final int MAX_DOUBLING_COUNT = 8;
-  private static final long MIN_PAUSE_MILLIS = 5000;
+
+  /** A packet after this long without one shows that the peer has returned. */
+  private static final long ABSENCE_MILLIS = 600_000;
+
   private static final long REJECTED_RETRY_MILLIS = 3_600_000;
 
   /** A reset costs its sender one packet and this gateway a backlog, so they are rationed. */
@@ -45,7 +44,8 @@ final class PeerQueue {
   private static final long IN_FLIGHT = Long.MAX_VALUE - 1;
   private static final long ACKNOWLEDGED = Long.MAX_VALUE;
 
-  private record SentPacket(long hubId, long[] addresses, int length, long sentMillis) {}
+  private record SentPacket(
+      long hubId, long[] addresses, int length, boolean refused, long sentMillis) {}
 
   final Member member;
   final long id;
@@ -57,10 +57,20 @@ final class PeerQueue {
   private final Credentials credentials;
   private @Nullable PacketCipher cipher;
 
-  /** The copies to send, and the rank of each; lower ranks come first. */
-  private final LongArrayDeque queuedAddresses = new LongArrayDeque();
+  /**
+   * The copies that the peer has not refused. They do not wait for its space, since one that is for
+   * its own inbox needs none.
+   */
+  private final CopyQueue newCopies = new CopyQueue();
 
-  private final IntArrayDeque queuedRanks = new IntArrayDeque();
+  private final CopyQueue refusedCopies = new CopyQueue();
+  private final LongHashSet refusedAddresses = new LongHashSet(0);
+
+  /** Counts every packet, and holds back all but the urgent ones. */
+  private final SendWindow hubWindow;
+
+  /** Counts and holds back the packets of {@link #refusedCopies}. */
+  private final SendWindow exitWindow;
 
   /** The copies that must not be queued, until the given monotonic time. */
   private final LongLongHashMap retryMillisByAddress = new LongLongHashMap();
@@ -71,14 +81,10 @@ final class PeerQueue {
   /** Random, so that no reply to an earlier run matches. Probes count as packets. */
   private long lastNumber;
 
-  private int inFlightBytes;
-  private int windowBytes = MAX_WINDOW_BYTES;
-  private int pauseCount;
-  private long pauseEndMillis = Long.MIN_VALUE;
-
-  /** When a hub first took a packet after the peer's last one, or the maximum. */
+  /** Since when a hub has had a packet for the peer, and the peer has sent none; or the maximum. */
   private long silenceStartMillis = Long.MAX_VALUE;
 
+  private long lastPacketMillis = Long.MIN_VALUE;
   private long probeTimerStartMillis = Long.MIN_VALUE;
   private long probeDelayFactor = 1;
   private long probeNumber;
@@ -92,6 +98,10 @@ final class PeerQueue {
   private final Set<Long> droppingHubIds = new HashSet<>();
 
   private boolean resetPending;
+
+  /** Set while a gateway of this zone gets every copy, whatever its acknowledgment flag. */
+  private boolean repeatingAll;
+
   private long nextResetMillis = Long.MIN_VALUE;
 
   PeerQueue(Member member, Credentials credentials, Clock clock, RandomSource random) {
@@ -99,6 +109,8 @@ final class PeerQueue {
     this.credentials = credentials;
     this.clock = clock;
     id = member.getId();
+    hubWindow = new SendWindow(clock);
+    exitWindow = new SendWindow(clock);
     lastNumber = random.nextLong() >>> 2;
   }
 
@@ -112,8 +124,11 @@ final class PeerQueue {
   /** Empties the queue, and forgets the copies that are no longer {@code isPending}. */
   void startScan(LongPredicate isPending) {
     long nowMillis = clock.getMonotonicMillis();
-    queuedAddresses.release();
-    queuedRanks.release();
+    newCopies.clear();
+    refusedCopies.clear();
+    if (!refusedAddresses.isEmpty()) {
+      refusedAddresses.removeAll((long address) -> !isPending.test(address));
+    }
     while (!packetsInFlight.isEmpty()
         && nowMillis - getOldestSentMillis() > Envelope.MAX_REMAINING_SECONDS * 1000L) {
       removePacket(packetsInFlight.firstKey());
@@ -150,65 +165,84 @@ final class PeerQueue {
     return !resetPending && !hasQueuedCopies() && packetsInFlight.isEmpty();
   }
 
-  /** Forgets the peer's acknowledgments if a reset is due, and returns whether it was. */
-  boolean tryApplyReset() {
-    long nowMillis = clock.getMonotonicMillis();
-    if (!resetPending || nowMillis < nextResetMillis) {
-      return false;
-    }
+  boolean isResetDue() {
+    return resetPending && clock.getMonotonicMillis() >= nextResetMillis;
+  }
+
+  /** Forgets the peer's acknowledgments. A reset that {@code repeatsCopies} uses the ration. */
+  void applyReset(boolean repeatsCopies) {
     resetPending = false;
-    nextResetMillis =
-        Math.max(nextResetMillis, nowMillis - RESET_BURST_MILLIS) + RESET_INTERVAL_MILLIS;
-    retryMillisByAddress.removeAll((long address, long state) -> state == ACKNOWLEDGED);
-    return true;
+    int removedCount =
+        retryMillisByAddress.removeAll((long address, long state) -> state == ACKNOWLEDGED);
+    if (repeatsCopies || removedCount > 0) {
+      long earliestMillis = clock.getMonotonicMillis() - RESET_BURST_MILLIS;
+      nextResetMillis = Math.max(nextResetMillis, earliestMillis) + RESET_INTERVAL_MILLIS;
+    }
+  }
+
+  boolean isRepeatingAll() {
+    return repeatingAll;
+  }
+
+  void setRepeatingAll(boolean value) {
+    repeatingAll = value;
   }
 
   /** Call it in the order of rank. */
   void addCopy(long address, int rank) {
-    queuedAddresses.addLast(address);
-    queuedRanks.addLast(rank);
+    (refusedAddresses.contains(address) ? refusedCopies : newCopies).addCopy(address, rank);
   }
 
   boolean hasQueuedCopies() {
-    return !queuedAddresses.isEmpty();
+    return !newCopies.isEmpty() || !refusedCopies.isEmpty();
   }
 
-  boolean canSend() {
-    return hasQueuedCopies()
-        && inFlightBytes < windowBytes
-        && clock.getMonotonicMillis() >= pauseEndMillis;
+  /** Returns the queue from which the next packet may leave now, or null. */
+  @Nullable CopyQueue selectQueue() {
+    if (newCopies.startsWithUrgentCopy()) {
+      return newCopies;
+    }
+    if (!hubWindow.isOpen()) {
+      return null;
+    }
+    if (!refusedCopies.isEmpty()
+        && exitWindow.isOpen()
+        && (newCopies.isEmpty() || refusedCopies.getFirstRank() <= newCopies.getFirstRank())) {
+      return refusedCopies;
+    }
+    return newCopies.isEmpty() ? null : newCopies;
   }
 
+  /** Returns when the next pause ends, or the maximum. */
   long getPauseEndMillis() {
-    return pauseEndMillis;
-  }
-
-  int getFirstRank() {
-    return queuedRanks.getFirst();
-  }
-
-  long removeFirstAddress() {
-    queuedRanks.removeFirst();
-    return queuedAddresses.removeFirst();
+    return Math.min(hubWindow.getDeadlineMillis(), exitWindow.getDeadlineMillis());
   }
 
   void markInFlight(long address) {
     retryMillisByAddress.put(address, IN_FLIGHT);
   }
 
-  /** Returns the number of the packet. */
-  long addPacket(long viaHubId, long[] addresses, int length) {
+  /** Returns the number of the packet, whose {@code addresses} are from {@code queue}. */
+  long addPacket(long viaHubId, CopyQueue queue, long[] addresses, int length) {
+    boolean refused = queue == refusedCopies;
     packetsInFlight.put(
-        ++lastNumber, new SentPacket(viaHubId, addresses, length, clock.getMonotonicMillis()));
-    inFlightBytes += length;
+        ++lastNumber,
+        new SentPacket(viaHubId, addresses, length, refused, clock.getMonotonicMillis()));
+    hubWindow.addBytes(length);
+    exitWindow.addBytes(refused ? length : 0);
     return lastNumber;
+  }
+
+  boolean isInFlight(long number) {
+    return packetsInFlight.containsKey(number);
   }
 
   /** Ends the flight of a packet. The next scan queues those of its copies that have no outcome. */
   void removePacket(long number) {
     SentPacket packet = packetsInFlight.remove(number);
     if (packet != null) {
-      inFlightBytes -= packet.length();
+      hubWindow.removeBytes(packet.length());
+      exitWindow.removeBytes(packet.refused() ? packet.length() : 0);
       for (long address : packet.addresses()) {
         if (retryMillisByAddress.get(address) == IN_FLIGHT) {
           retryMillisByAddress.remove(address);
@@ -221,14 +255,39 @@ final class PeerQueue {
     silenceStartMillis = Math.min(silenceStartMillis, clock.getMonotonicMillis());
   }
 
-  void handleDroppedAtHub(long droppingHubId) {
-    droppingHubIds.add(droppingHubId);
-    pauseSending();
+  /** Notes that the connection has ended before the hub confirmed the packet. */
+  void handleUnconfirmedPacket(long number) {
+    removePacket(number);
+    silenceStartMillis = packetsInFlight.isEmpty() ? Long.MAX_VALUE : silenceStartMillis;
   }
 
-  /** Call it for each authentic packet from the peer. */
-  void handlePacket(long viaHubId) {
-    silenceStartMillis = Long.MAX_VALUE;
+  void handleDroppedAtHub(long droppingHubId) {
+    droppingHubIds.add(droppingHubId);
+    hubWindow.handleRefusal();
+  }
+
+  /** Ends the delays that have grown while packets did not reach the peer. */
+  void handleReturn() {
+    if (!droppingHubIds.isEmpty()) {
+      resetProbeTimer();
+    } else if (probeDelayFactor > 1) {
+      // No packet is known to be lost, so the peer gets a timeout to reach its other hubs.
+      restartProbeTimer(1);
+    }
+    hubWindow.endPause();
+  }
+
+  /**
+   * Call it after each authentic packet from the peer. That may have waited at a hub since before
+   * the peer's end, so the silence starts again if an outcome is still missing.
+   */
+  void handlePacket(long viaHubId, boolean isAnswer) {
+    long nowMillis = clock.getMonotonicMillis();
+    if (!isAnswer && lastPacketMillis < nowMillis - ABSENCE_MILLIS) {
+      handleReturn();
+    }
+    lastPacketMillis = nowMillis;
+    silenceStartMillis = packetsInFlight.isEmpty() ? Long.MAX_VALUE : nowMillis;
     hubId = hubId == null ? Long.valueOf(viaHubId) : hubId;
   }
 
@@ -245,7 +304,10 @@ final class PeerQueue {
         (address, outcome) -> {
           if (outcome == Outcome.REJECTED) {
             retryMillisByAddress.put(address, nowMillis + REJECTED_RETRY_MILLIS);
-          } else if (outcome != Outcome.FULL) {
+          } else if (outcome == Outcome.FULL) {
+            refusedAddresses.add(address);
+          } else {
+            refusedAddresses.remove(address);
             markAcknowledged(address);
           }
         });
@@ -259,20 +321,11 @@ final class PeerQueue {
       restartProbeTimer(1);
     }
     removePacket(number);
+    hubWindow.handleAcceptance(packet.length());
     if (outcomes.containsValue(Outcome.FULL)) {
-      pauseSending();
-    } else if (nowMillis >= pauseEndMillis) {
-      pauseCount = 0;
-      windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + packet.length());
-    }
-  }
-
-  /** After the pause, one packet tests whether there is space again. */
-  private void pauseSending() {
-    long nowMillis = clock.getMonotonicMillis();
-    windowBytes = 1;
-    if (nowMillis >= pauseEndMillis) {
-      pauseEndMillis = nowMillis + (MIN_PAUSE_MILLIS << Math.min(MAX_DOUBLING_COUNT, pauseCount++));
+      exitWindow.handleRefusal();
+    } else if (packet.refused()) {
+      exitWindow.handleAcceptance(packet.length());
     }
   }
 

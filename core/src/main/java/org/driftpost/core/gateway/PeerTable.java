@@ -8,12 +8,14 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -32,7 +34,11 @@ final class PeerTable {
    * @param offPeers those of the nearest zone that are off. A hub keeps their copies, in case they
    *     return
    */
-  private record Targets(List<PeerQueue> exitPeers, List<PeerQueue> offPeers) {}
+  private record Targets(List<PeerQueue> exitPeers, List<PeerQueue> offPeers) {
+    boolean includesPeer(PeerQueue peer) {
+      return exitPeers.contains(peer) || offPeers.contains(peer);
+    }
+  }
 
   private final Gateway gateway;
   private final Map<Long, PeerQueue> peersById = new LinkedHashMap<>();
@@ -111,15 +117,13 @@ final class PeerTable {
   /** Rebuilds every peer's queue: the urgent copies, and then the others by their deadline. */
   void scanStore() {
     CopyStore copies = gateway.node.copies();
-    // With a shared key, a gateway of this zone may be new since a copy was acknowledged.
-    int siblingZone = gateway.credentials.usesSharedKey() ? gateway.credentials.zone : NO_ZONE;
-    boolean hasSibling = false;
+    boolean needsAllCopies = false;
     for (PeerQueue peer : peersById.values()) {
       applyResetIfDue(peer);
-      boolean isSibling = siblingZone != NO_ZONE && peer.member.zone() == siblingZone;
-      hasSibling |= isSibling;
+      boolean ignoresFlag = ignoresAcknowledgmentFlag(peer);
+      needsAllCopies |= ignoresFlag;
       peer.startScan(
-          address -> isSibling ? CopyPackets.hasCopy(copies, address) : isPending(address));
+          address -> ignoresFlag ? CopyPackets.hasCopy(copies, address) : isPending(address));
     }
     ScanResult result = new ScanResult();
     pendingCount = 0;
@@ -127,16 +131,25 @@ final class PeerTable {
     for (Label label : Label.VALUES) {
       CopyIndex index = copies.getCopies(label);
       for (int slot = 0; slot < index.getSize(); slot++) {
-        if ((hasSibling || !index.isAcknowledged(slot)) && index.getExpiryHour(slot) > nowHour) {
-          scanCopy(index, slot, siblingZone, result, index.getExpiryHour(slot) - nowHour);
+        if ((needsAllCopies || !index.isAcknowledged(slot))
+            && index.getExpiryHour(slot) > nowHour) {
+          scanCopy(index, slot, result, index.getExpiryHour(slot) - nowHour);
         }
       }
     }
     result.fillQueues();
   }
 
-  private void scanCopy(
-      CopyIndex index, int slot, int siblingZone, ScanResult result, int remainingHours) {
+  /** With a shared key, a gateway of this zone may be new since a copy was acknowledged. */
+  private boolean ignoresAcknowledgmentFlag(PeerQueue peer) {
+    return isSibling(peer) && (peer.isRepeatingAll() || gateway.credentials.usesSharedKey());
+  }
+
+  private boolean isSibling(PeerQueue peer) {
+    return peer.member.zone() != NO_ZONE && peer.member.zone() == gateway.credentials.zone;
+  }
+
+  private void scanCopy(CopyIndex index, int slot, ScanResult result, int remainingHours) {
     Targets copyTargets = getTargets(index.getZone(slot));
     if (copyTargets.exitPeers().isEmpty() && copyTargets.offPeers().isEmpty()) {
       return;
@@ -144,10 +157,10 @@ final class PeerTable {
     releaseIfAcknowledged(index, slot);
     boolean pending = !index.isAcknowledged(slot);
     pendingCount += pending ? 1 : 0;
-    int rank = index.hasFlag(slot, CopyIndex.URGENT) ? 0 : remainingHours;
+    int rank = index.hasFlag(slot, CopyIndex.URGENT) ? CopyQueue.URGENT_RANK : remainingHours;
     for (List<PeerQueue> peers : List.of(copyTargets.exitPeers(), copyTargets.offPeers())) {
       for (PeerQueue peer : peers) {
-        if ((pending || peer.member.zone() == siblingZone)
+        if ((pending || ignoresAcknowledgmentFlag(peer))
             && peer.needsCopy(index.getAddress(slot))) {
           result.addCopy(peer, index.getAddress(slot), rank);
         }
@@ -160,22 +173,45 @@ final class PeerTable {
    * Returns whether there were any.
    */
   boolean applyResetIfDue(PeerQueue peer) {
-    // The copies for this zone include the arrivals, and this gateway passes them all on itself.
-    if (!peer.tryApplyReset() || peer.member.zone() == gateway.credentials.zone) {
+    if (!peer.isResetDue()) {
       return false;
     }
-    boolean changed = false;
+    boolean hasCopies = false;
     for (Label label : Label.VALUES) {
       CopyIndex index = gateway.node.copies().getCopies(label);
       for (int slot = 0; slot < index.getSize(); slot++) {
-        if (index.isAcknowledged(slot)
-            && getTargets(index.getZone(slot)).exitPeers().contains(peer)) {
-          index.setAcknowledged(slot, false);
-          changed = true;
+        if (index.isAcknowledged(slot) && getTargets(index.getZone(slot)).includesPeer(peer)) {
+          // A copy for this zone keeps the flag, which also protects an arrival from eviction.
+          index.setAcknowledged(slot, isSibling(peer));
+          hasCopies = true;
         }
       }
     }
-    return changed;
+    peer.applyReset(hasCopies);
+    peer.setRepeatingAll(hasCopies && isSibling(peer));
+    return hasCopies;
+  }
+
+  /** Returns the peers that now serve the destinations whose exit {@code formerZone} would be. */
+  Set<PeerQueue> findSuccessors(int formerZone) {
+    ZoneMap map = gateway.credentials.network.getZoneMap();
+    Set<PeerQueue> successors = new LinkedHashSet<>();
+    if (formerZone == NO_ZONE || formerZone >= map.getZoneCount()) {
+      return successors;
+    }
+    // The first zone wins a tie.
+    int zone = map.resolveZone(formerZone);
+    IntStream peerZones = peersById.values().stream().mapToInt(peer -> peer.member.zone());
+    int[] zones =
+        IntStream.concat(IntStream.of(zone), peerZones).filter(each -> each != NO_ZONE).toArray();
+    GatewayExits formerExits = gateway.getCustody().computeExits(zones);
+    for (int destination = 0; destination < map.getZoneCount(); destination++) {
+      if (formerExits.getExitZone(destination) == zone) {
+        successors.addAll(getTargets(destination).exitPeers());
+        successors.addAll(getTargets(destination).offPeers());
+      }
+    }
+    return successors;
   }
 
   /** Ends the custody of the copy if each gateway of its exit has acknowledged it. */

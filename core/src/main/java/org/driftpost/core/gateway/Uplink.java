@@ -15,7 +15,6 @@ import org.bouncycastle.util.Pack;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.crypto.X25519;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.network.FieldReader;
@@ -43,11 +42,6 @@ final class Uplink {
    */
   private static final long BURST_MILLIS = 30 * 60_000;
 
-  /** Paces the packets that each gateway sends to each other one after a hub's or its own start. */
-  private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 2000;
-
-  private static final long ANNOUNCEMENT_BURST_MILLIS = 4 * ANNOUNCEMENT_INTERVAL_MILLIS;
-
   private static final long SHARED_CODE_REPORT_MILLIS = 24 * 3_600_000;
 
   /** The body is built when it leaves, so that one sync covers all the copies that have arrived. */
@@ -64,12 +58,10 @@ final class Uplink {
 
   private final EpochLedger epochs;
 
-  /** By hub, the peers that have not been told the current epoch through it. */
-  private final Map<Long, Set<PeerQueue>> uninformedPeersByHub = new HashMap<>();
-
-  /** When the copies of earlier epochs have expired. From then on, only a reply needs the epoch. */
-  private long announcementEndMillis;
-
+  private final Map<Long, EpochAnnouncements> announcementsByHub = new HashMap<>();
+  private final Map<Long, DeferredPackets> deferredPacketsByHub = new HashMap<>();
+  private long epochStartMillis;
+  private long savedUrgentBytes;
   private long sharedCodeMillis = Long.MIN_VALUE;
   private int scannedChangeCount;
 
@@ -92,18 +84,40 @@ final class Uplink {
   /** Call it after each reload of the node, and each change of the credentials. */
   void handleReload() {
     peers.applyCredentials().forEach(this::announceEpochTo);
+    announcementsByHub
+        .values()
+        .forEach(each -> each.retainPeers(peer -> peers.findPeer(peer.id) == peer));
     peers.getPeers().forEach(this::resumeRepeat);
-    if (gateway.credentials.isGateway()) {
+    gateway.node.copies().getManifest().setMetadataFlusher(this::flushEpochs);
+    if (gateway.credentials.isGateway() && gateway.node.policy().getGatewayCustody() != null) {
       // From its first sync, the cache gives up no copy to compact a full disk.
       gateway.node.copies().trySyncCache();
       epochs.handleReload();
+      repeatForChangedExits();
       saveEpochs();
     }
     waitingPeers.clear();
     scanDue = true;
   }
 
-  void close() {
+  /** An acknowledgment holds only for the gateways that the copy's exit had at that time. */
+  private void repeatForChangedExits() {
+    Set<PeerQueue> changedPeers = new LinkedHashSet<>();
+    if (!gateway.credentials.usesSharedKey()) {
+      for (int zone : epochs.removeFormerPeers(gateway.credentials.getListedGateways())) {
+        changedPeers.addAll(peers.findSuccessors(zone));
+      }
+    }
+    for (PeerQueue peer : peers.getPeers()) {
+      if (epochs.addPeer(peer.id, peer.member.zone())) {
+        changedPeers.add(peer);
+      }
+    }
+    changedPeers.forEach(this::requestRepeat);
+  }
+
+  /** Saves the ledger if it has changed. */
+  void flushEpochs() {
     if (epochs.getSaveMillis() != Long.MAX_VALUE) {
       saveEpochs();
     }
@@ -116,12 +130,14 @@ final class Uplink {
   }
 
   private void announceEpoch() {
-    announcementEndMillis = gateway.getNowMillis() + Envelope.MAX_REMAINING_SECONDS * 1000L;
-    uninformedPeersByHub.values().forEach(each -> each.addAll(peers.getPeers()));
+    epochStartMillis = gateway.getNowMillis();
+    announcementsByHub
+        .values()
+        .forEach(each -> each.startEpoch(epochStartMillis, peers.getPeers()));
   }
 
   private void announceEpochTo(PeerQueue peer) {
-    uninformedPeersByHub.values().forEach(each -> each.add(peer));
+    announcementsByHub.values().forEach(each -> each.addPeer(peer));
   }
 
   private void resumeRepeat(PeerQueue peer) {
@@ -130,15 +146,33 @@ final class Uplink {
     }
   }
 
-  private void handlePeerLoss(PeerQueue peer) {
+  /** Sends the peer its acknowledged copies again, and returns whether the ledger must be saved. */
+  private boolean requestRepeat(PeerQueue peer) {
     peer.requestReset();
+    scanDue = true;
     // At once, so that the outcomes which follow stay valid.
     boolean needsRepeat = peers.applyResetIfDue(peer) || peer.isResetPending();
-    // The peer states its loss only once.
-    if (needsRepeat && epochs.addRepeat(peer.id)) {
-      saveEpochs();
+    return needsRepeat && epochs.addRepeat(peer.id);
+  }
+
+  /**
+   * Commits the deliveries, which also stores their vaccines, and saves the marks of new urgent
+   * copies, which a crash would make ordinary.
+   */
+  private void persistArrivals() {
+    CopyStore copies = gateway.node.copies();
+    long urgentBytes =
+        copies.getCopies(Label.LOCAL).getUrgentBytes()
+            + copies.getCopies(Label.PRIVATE).getUrgentBytes();
+    if (urgentBytes > savedUrgentBytes) {
+      copies.requestStateSync();
+      // An urgent copy does not wait for the send interval.
+      scanDue = true;
     }
-    scanDue = true;
+    savedUrgentBytes = urgentBytes;
+    if (copies.isStateSyncDue() || gateway.node.committer().isCommitDue()) {
+      gateway.runNodeTasks();
+    }
   }
 
   /** Returns null if a working connection leads to the same hub. */
@@ -156,7 +190,7 @@ final class Uplink {
     if (!instanceId.equals(instanceIdsByHub.put(hubId, instanceId))) {
       // The hub may have lost packets, and the probes behind them.
       peers.getPeers().forEach(PeerQueue::resetProbeTimer);
-      session.uninformedPeers.addAll(peers.getPeers());
+      peers.getPeers().forEach(session.announcements::addPeer);
     }
     sessionsByHub.put(hubId, session);
     scanDue = true;
@@ -173,6 +207,7 @@ final class Uplink {
   /** Scans the store and starts probes if that is due, and returns the next deadline. */
   long runTimers(long nowMillis) {
     gateway.getCustody().recordUplink(!sessionsByHub.isEmpty());
+    persistArrivals();
     long timeoutMillis = 0;
     long caughtUpMillis = Long.MIN_VALUE;
     for (HubSession session : sessionsByHub.values()) {
@@ -189,8 +224,8 @@ final class Uplink {
     }
     long deadlineMillis = Math.min(getScanMillis(), epochs.getSaveMillis());
     for (HubSession session : sessionsByHub.values()) {
-      if (session.getAnnouncementMillis() > nowMillis) {
-        deadlineMillis = Math.min(deadlineMillis, session.getAnnouncementMillis());
+      if (session.announcements.getDeadlineMillis() > nowMillis) {
+        deadlineMillis = Math.min(deadlineMillis, session.announcements.getDeadlineMillis());
       }
     }
     if (!caughtUp) {
@@ -202,9 +237,7 @@ final class Uplink {
         sessionsByHub.values().forEach(session -> session.dueProbeNumbers.put(peer, number));
       }
       deadlineMillis = Math.min(deadlineMillis, peer.getProbeMillis(timeoutMillis));
-      if (peer.getPauseEndMillis() > nowMillis) {
-        deadlineMillis = Math.min(deadlineMillis, peer.getPauseEndMillis());
-      }
+      deadlineMillis = Math.min(deadlineMillis, peer.getPauseEndMillis());
     }
     return deadlineMillis;
   }
@@ -241,9 +274,12 @@ final class Uplink {
       peers.updateOffPeers();
     }
     peers.scanStore();
-    peers.getPeers().stream()
-        .filter(PeerQueue::isIdle)
-        .forEach(peer -> epochs.removeRepeat(peer.id));
+    for (PeerQueue peer : peers.getPeers()) {
+      if (peer.isIdle()) {
+        peer.setRepeatingAll(false);
+        epochs.removeRepeat(peer.id);
+      }
+    }
     boolean wasIdle = waitingPeers.isEmpty();
     peers.getPeers().stream().filter(PeerQueue::hasQueuedCopies).forEach(waitingPeers::add);
     waitingPeers.removeIf(peer -> !peer.hasQueuedCopies());
@@ -287,15 +323,21 @@ final class Uplink {
     long caughtUpMillis;
 
     private final ArrayDeque<Reply> replies = new ArrayDeque<>();
-    private final Set<PeerQueue> uninformedPeers;
+    private final EpochAnnouncements announcements;
+    private final DeferredPackets deferredPackets;
+
+    /** Those under which the deferred packets were last tried. */
+    private @Nullable Credentials triedCredentials;
 
     private long lastPacketMillis = Long.MIN_VALUE;
-    private long nextAnnouncementMillis = Long.MIN_VALUE;
 
     HubSession(GatewayConnection connection, long hubId) {
       this.connection = connection;
       this.hubId = hubId;
-      uninformedPeers = uninformedPeersByHub.computeIfAbsent(hubId, id -> new LinkedHashSet<>());
+      announcements =
+          announcementsByHub.computeIfAbsent(
+              hubId, id -> new EpochAnnouncements(gateway.clock, epochStartMillis));
+      deferredPackets = deferredPacketsByHub.computeIfAbsent(hubId, id -> new DeferredPackets());
       caughtUpMillis = gateway.getNowMillis() + connection.getTimeoutMillis();
     }
 
@@ -310,14 +352,25 @@ final class Uplink {
         sharedCodeMillis = gateway.getNowMillis();
       } else if (kind == Frame.MEMBER && gateway.credentials.usesSharedKey()) {
         handleMember(gateway.credentials.readZone(body), body.readBytes(X25519.KEY_BYTES));
-      } else if (kind == Frame.DROPPED || kind == Frame.PACKET) {
+      } else if (kind == Frame.PACKET) {
+        retryDeferredPackets();
+        handleSealedPacket(Frame.readFixedLong(body), body.readRemaining());
+      } else if (kind == Frame.DROPPED || kind == Frame.RESUME) {
         PeerQueue peer = peers.findPeer(Frame.readFixedLong(body));
         if (peer != null && kind == Frame.DROPPED) {
           peer.handleDroppedAtHub(hubId);
+          announcements.handleDrop(peer);
         } else if (peer != null) {
-          lastPacketMillis = gateway.getNowMillis();
-          handleSealedPacket(peer, body.readRemaining());
+          peer.handleReturn();
+          announcements.repeatIfDropped(peer);
         }
+      }
+    }
+
+    private void retryDeferredPackets() {
+      if (triedCredentials != gateway.credentials) {
+        triedCredentials = gateway.credentials;
+        deferredPackets.drainPackets(this::handleSealedPacket);
       }
     }
 
@@ -329,6 +382,9 @@ final class Uplink {
       if (added != null) {
         announceEpochTo(added);
         resumeRepeat(added);
+        if (epochs.addPeer(added.id, zone)) {
+          requestRepeat(added);
+        }
         // The peer may replace one whose zone has changed.
         waitingPeers.clear();
         scanDue = true;
@@ -336,15 +392,25 @@ final class Uplink {
     }
 
     /** A bad packet must not end the connection, or the hub would deliver it again for ever. */
-    private void handleSealedPacket(PeerQueue peer, byte[] sealed) {
+    private void handleSealedPacket(long senderId, byte[] sealed) {
+      PeerQueue peer = peers.findPeer(senderId);
+      if (peer == null) {
+        if (connection.isPeerNewer()) {
+          deferredPackets.addPacket(senderId, sealed);
+        }
+        return;
+      }
+      lastPacketMillis = gateway.getNowMillis();
       try {
         FieldReader packet = peer.getCipher().openPacket(sealed);
         if (packet == null) {
           throw new MalformedDataException("a gateway's packet is not authentic");
         }
-        peer.handlePacket(hubId);
+        byte kind = packet.readBytes(1)[0];
         scanDue |= peers.markOn(peer);
-        handlePacket(peer, packet.readBytes(1)[0], Frame.readFixedLong(packet), packet);
+        announcements.repeatIfDropped(peer);
+        handlePacket(peer, kind, Frame.readFixedLong(packet), packet);
+        peer.handlePacket(hubId, kind == PacketCipher.OUTCOMES || kind == PacketCipher.PROBE_REPLY);
       } catch (MalformedDataException e) {
         gateway.node.counters().add(Counter.PROTOCOL_ERRORS, 1);
       }
@@ -353,17 +419,11 @@ final class Uplink {
     private void handlePacket(PeerQueue peer, byte kind, long number, FieldReader body) {
       switch (kind) {
         case PacketCipher.COPIES -> handleCopies(peer, number, body.readRemaining());
-        case PacketCipher.OUTCOMES -> {
-          epochs.handleAcknowledgment(peer.id, hubId, body.readLong());
-          Map<Long, Outcome> outcomes = CopyPackets.readOutcomes(gateway.node, body);
-          peer.handleOutcomes(number, outcomes);
-          outcomes.keySet().forEach(peers::releaseIfAcknowledged);
-          scanDue |= outcomes.containsValue(Outcome.FULL);
-          pendingCountChanged = true;
-        }
-        case PacketCipher.EPOCH -> {
-          if (epochs.handleEpoch(peer.id, hubId, number, body)) {
-            handlePeerLoss(peer);
+        case PacketCipher.OUTCOMES -> handleOutcomes(peer, number, body);
+        case PacketCipher.EPOCH -> handleEpoch(peer, number, body);
+        case PacketCipher.EPOCH_CONFIRMATION -> {
+          if (number == epochs.getEpochId()) {
+            announcements.handleConfirmation(peer);
           }
         }
         case PacketCipher.PROBE ->
@@ -383,6 +443,26 @@ final class Uplink {
       }
     }
 
+    private void handleOutcomes(PeerQueue peer, long number, FieldReader body) {
+      epochs.handleAcknowledgment(peer.id, hubId, body.readLong());
+      Map<Long, Outcome> outcomes = CopyPackets.readOutcomes(gateway.node, body);
+      // A hub that has restarted delivers outcomes again, which may precede the peer's loss.
+      if (peer.isInFlight(number) || !epochs.hasRepeat(peer.id)) {
+        peer.handleOutcomes(number, outcomes);
+        outcomes.keySet().forEach(peers::releaseIfAcknowledged);
+      }
+      scanDue |= outcomes.containsValue(Outcome.FULL);
+      pendingCountChanged = true;
+    }
+
+    private void handleEpoch(PeerQueue peer, long epochId, FieldReader history) {
+      // Before the confirmation, after which the peer no longer states its loss.
+      if (epochs.handleEpoch(peer.id, hubId, epochId, history) && requestRepeat(peer)) {
+        saveEpochs();
+      }
+      replies.add(new Reply(peer, PacketCipher.EPOCH_CONFIRMATION, epochId, () -> new byte[0]));
+    }
+
     private void handleCopies(PeerQueue peer, long number, byte[] body) {
       Map<Long, Outcome> outcomes =
           CopyPackets.storeCopies(gateway.node, gateway.getCustody(), peer.id, body);
@@ -395,17 +475,22 @@ final class Uplink {
               peer,
               PacketCipher.OUTCOMES,
               number,
-              () -> CopyPackets.encodeOutcomes(gateway.node, epochs, outcomes)));
+              () -> {
+                persistArrivals();
+                return CopyPackets.encodeOutcomes(
+                    gateway.node, gateway.getCustody(), epochs, outcomes);
+              }));
     }
 
     @Override
     public @Nullable Frame pollReply() {
+      retryDeferredPackets();
       Reply reply = replies.peek();
       if (reply == null) {
         return null;
       }
       // The peer attributes an outcome to the last epoch that preceded it through the same hub.
-      if (uninformedPeers.contains(reply.peer())) {
+      if (announcements.isDue(reply.peer())) {
         return createEpochFrame(reply.peer());
       }
       replies.remove();
@@ -430,31 +515,18 @@ final class Uplink {
           waitingPeers.add(peer);
         }
       }
-      long nowMillis = gateway.getNowMillis();
-      if (frame != null || nowMillis < getAnnouncementMillis()) {
-        return frame;
-      }
-      nextAnnouncementMillis =
-          Math.max(nextAnnouncementMillis, nowMillis - ANNOUNCEMENT_BURST_MILLIS)
-              + ANNOUNCEMENT_INTERVAL_MILLIS;
-      return createEpochFrame(uninformedPeers.iterator().next());
-    }
-
-    /** Returns when the next peer is told the epoch without a reply, or the maximum. */
-    long getAnnouncementMillis() {
-      return uninformedPeers.isEmpty() || gateway.getNowMillis() >= announcementEndMillis
-          ? Long.MAX_VALUE
-          : nextAnnouncementMillis;
+      PeerQueue uninformed = frame == null ? announcements.pollPeer() : null;
+      return uninformed == null ? frame : createEpochFrame(uninformed);
     }
 
     private Frame createEpochFrame(PeerQueue peer) {
-      uninformedPeers.remove(peer);
+      announcements.handleSent(peer);
       return new Frame(
           peer.getCipher()
               .sealPacket(PacketCipher.EPOCH, epochs.getEpochId(), epochs.encodeHistory()),
           confirmed -> {
             if (!confirmed) {
-              uninformedPeers.add(peer);
+              announcements.repeatIfUnconfirmed(peer);
             }
           });
     }
@@ -462,11 +534,12 @@ final class Uplink {
     /** Returns the peer on this hub whose first copy has the lowest rank, or null. */
     private @Nullable PeerQueue selectPeer() {
       PeerQueue best = null;
+      int bestRank = Integer.MAX_VALUE;
       for (PeerQueue peer : waitingPeers) {
-        if ((best == null || peer.getFirstRank() < best.getFirstRank())
-            && peer.canSend()
-            && selectSession(peer) == this) {
+        CopyQueue queue = peer.selectQueue();
+        if (queue != null && queue.getFirstRank() < bestRank && selectSession(peer) == this) {
           best = peer;
+          bestRank = queue.getFirstRank();
         }
       }
       return best;
@@ -476,8 +549,12 @@ final class Uplink {
     private @Nullable Frame createCopyFrame(PeerQueue peer) {
       FieldWriter body = new FieldWriter();
       LongArrayList addresses = new LongArrayList();
-      while (peer.hasQueuedCopies() && body.getSize() < PACKET_BYTES) {
-        long address = peer.removeFirstAddress();
+      CopyQueue queue = Objects.requireNonNull(peer.selectQueue());
+      boolean urgent = queue.startsWithUrgentCopy();
+      while (!queue.isEmpty()
+          && queue.startsWithUrgentCopy() == urgent
+          && body.getSize() < PACKET_BYTES) {
+        long address = queue.removeFirstAddress();
         if (peer.needsCopy(address) && CopyPackets.tryWriteCopy(gateway.node, address, body)) {
           peer.markInFlight(address);
           addresses.add(address);
@@ -486,16 +563,18 @@ final class Uplink {
       if (addresses.isEmpty()) {
         return null;
       }
-      long number = peer.addPacket(hubId, addresses.toArray(), body.getSize());
+      long number = peer.addPacket(hubId, queue, addresses.toArray(), body.getSize());
       // An own envelope must be durable, and marked as sent, before it leaves.
       gateway.node.committer().commitIfDue();
+      byte frameKind =
+          urgent && connection.supportsUrgentPackets() ? Frame.URGENT_PACKET : Frame.PACKET;
       return new Frame(
-          peer.getCipher().sealPacket(PacketCipher.COPIES, number, body.toByteArray()),
+          peer.getCipher().sealPacket(frameKind, PacketCipher.COPIES, number, body.toByteArray()),
           confirmed -> {
             if (confirmed) {
               peer.handleStoredAtHub();
             } else {
-              peer.removePacket(number);
+              peer.handleUnconfirmedPacket(number);
               scanDue = true;
             }
           });
@@ -516,8 +595,9 @@ final class Uplink {
   private byte[] encodeDeliveringHubs() {
     FieldWriter ids = new FieldWriter();
     for (HubSession session : sessionsByHub.values()) {
-      if (session.lastPacketMillis
-          > gateway.getNowMillis() - session.connection.getTimeoutMillis()) {
+      long nowMillis = gateway.getNowMillis();
+      if (nowMillis < session.caughtUpMillis
+          || session.lastPacketMillis > nowMillis - session.connection.getTimeoutMillis()) {
         ids.writeBytes(Pack.longToBigEndian(session.hubId));
       }
     }

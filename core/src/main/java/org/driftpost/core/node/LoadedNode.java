@@ -33,6 +33,7 @@ import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.policy.GatewayCustody;
 import org.driftpost.core.policy.Policies;
 import org.driftpost.core.policy.RoutingPolicy;
 import org.driftpost.core.policy.UsageMeter;
@@ -276,8 +277,7 @@ public final class LoadedNode implements EncounterHost {
     boolean erasing = leaving && preferences.privateTravel();
     if (erasing) {
       // Before the new zone is staged, so that the next fix repeats an erasure that failed.
-      copies.eraseCache(RemovalReason.WITHDRAWN);
-      copies.removeAll(RemovalReason.WITHDRAWN);
+      eraseCopies();
       parts.releases().eraseIfIncomplete();
     }
     movement.recordFix(position);
@@ -286,6 +286,16 @@ public final class LoadedNode implements EncounterHost {
     }
     if (leaving || !staying) {
       startStay();
+    }
+  }
+
+  private void eraseCopies() {
+    GatewayCustody custody = policy.getGatewayCustody();
+    if (custody != null && custody.isGateway()) {
+      custody.removeUnprotectedCopies();
+    } else {
+      copies.eraseCache(RemovalReason.WITHDRAWN);
+      copies.removeAll(RemovalReason.WITHDRAWN);
     }
   }
 
@@ -347,7 +357,8 @@ public final class LoadedNode implements EncounterHost {
   }
 
   private void saveStateIfDue() {
-    if (platform.clock().getMonotonicMillis() - stateSavedMillis >= STATE_SAVE_MILLIS) {
+    if (copies.isStateSyncDue()
+        || platform.clock().getMonotonicMillis() - stateSavedMillis >= STATE_SAVE_MILLIS) {
       saveState();
     }
   }

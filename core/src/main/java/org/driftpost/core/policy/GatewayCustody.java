@@ -4,8 +4,10 @@ import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.routing.MovementTracker;
@@ -52,7 +54,7 @@ public final class GatewayCustody {
   }
 
   /** Returns whether the network file lists this node, or its host runs an uplink all the same. */
-  boolean isGateway() {
+  public boolean isGateway() {
     return listedZone != NO_ZONE || hasUplink;
   }
 
@@ -100,9 +102,14 @@ public final class GatewayCustody {
     return !index.isAcknowledged(slot) && needsCustody(index.getZone(slot));
   }
 
-  /** Returns whether this gateway has acknowledged the copy, and few phones have had it since. */
+  /**
+   * Returns whether this gateway may have acknowledged the copy, and few phones have had it since.
+   * A crash turns the latest arrivals into private cache copies without the flag.
+   */
   boolean isAwaitingPickup(CopyIndex index, int slot) {
-    return index.isAcknowledged(slot)
+    return (index.isAcknowledged(slot)
+            || (index == copies.getCopies(Label.PRIVATE)
+                && !index.hasFlag(slot, CopyIndex.COUNTED)))
         && getExits().isExitHere(index.getZone(slot))
         && index.getWeight(slot) >= MIN_PROTECTED_WEIGHT;
   }
@@ -110,6 +117,27 @@ public final class GatewayCustody {
   /** Returns whether eviction must spare the copy. */
   boolean isProtected(CopyIndex index, int slot) {
     return isGateway() && (isInCustody(index, slot) || isAwaitingPickup(index, slot));
+  }
+
+  /** Removes what private travel erases, except others' copies that this gateway answers for. */
+  public void removeUnprotectedCopies() {
+    for (Label label : Label.VALUES) {
+      CopyIndex index = copies.getCopies(label);
+      copies.removeIf(
+          index,
+          slot -> index.hasFlag(slot, CopyIndex.AUTHORED) || !isProtected(index, slot),
+          RemovalReason.WITHDRAWN);
+      copies.removeIf(copies.getVaccines(label), slot -> true, RemovalReason.WITHDRAWN);
+    }
+  }
+
+  /** Ends the protection of an arrival that this node has delivered to itself. */
+  public void handleDelivery(long address) {
+    CopyIndex index = copies.getCopies(Label.LOCAL);
+    int slot = index.find(address);
+    if (slot != CopyIndex.ABSENT) {
+      index.setWeight(slot, Math.min(TRANSIT_WEIGHT, index.getWeight(slot)));
+    }
   }
 
   /** Ends the custody of a copy that the gateways of {@code exitZone} have on disk. */

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.driftpost.core.Node;
@@ -49,6 +48,8 @@ public final class GatewayTransport implements Transport {
   /** Exceeds the longest delay between two attempts. */
   private static final long FAILURE_REPORT_MILLIS = 20 * 60_000;
 
+  private static final long LISTEN_RETRY_MILLIS = 10_000;
+
   private static final int READ_BYTES = 32 * 1024;
 
   private final EventLoop loop;
@@ -65,7 +66,11 @@ public final class GatewayTransport implements Transport {
   /** Null until the node is a gateway or a hub. */
   private @Nullable Gateway gateway;
 
-  private @Nullable ServerSocketChannel listener;
+  /** By the requested address. An earlier port stays open for gateways with an earlier file. */
+  private final Map<InetSocketAddress, ServerSocketChannel> listeners = new LinkedHashMap<>();
+
+  private @Nullable ServerSocketChannel latestListener;
+  private long listenRetryMillis = Long.MIN_VALUE;
   private @Nullable FileStorage queueStorage;
   private @Nullable NetworkFile dialedNetwork;
   private long checkedCommitCount;
@@ -114,19 +119,42 @@ public final class GatewayTransport implements Transport {
       return;
     }
     Gateway opened = node.openGateway(gatewaySettings);
-    GatewayKeys.HubEntry hub = opened.findOwnHubEntry();
-    InetSocketAddress address = settings.listenAddress();
-    if (address != null || hub != null) {
-      queueStorage =
-          new QueueStorage(dataDirectory.resolve(DataDirectory.HUB_QUEUE_NAME), loop.getLog());
-      opened.startHub(queueStorage, settings.queueBytes());
-      listener =
-          openListener(
-              address != null
-                  ? address
-                  : new InetSocketAddress(Objects.requireNonNull(hub).port()));
-    }
+    listenIfHub(opened);
     gateway = opened;
+  }
+
+  /** Starts the hub, and opens its port, unless that is done or the node is no hub. */
+  private void listenIfHub(Gateway open) throws IOException {
+    GatewayKeys.HubEntry hub = open.findOwnHubEntry();
+    InetSocketAddress address = settings.listenAddress();
+    if (address == null && hub != null) {
+      address = new InetSocketAddress(hub.port());
+    }
+    if (address == null || listeners.containsKey(address)) {
+      return;
+    }
+    if (queueStorage == null) {
+      FileStorage storage =
+          new QueueStorage(dataDirectory.resolve(DataDirectory.HUB_QUEUE_NAME), loop.getLog());
+      open.startHub(storage, settings.queueBytes());
+      queueStorage = storage;
+    }
+    latestListener = openListener(address);
+    listeners.put(address, latestListener);
+  }
+
+  /** Follows the port of the network file, and returns when to try again, or the maximum. */
+  private long updateListeners(Gateway open, long nowMillis) {
+    if (nowMillis >= listenRetryMillis) {
+      try {
+        listenIfHub(open);
+        return Long.MAX_VALUE;
+      } catch (IOException e) {
+        loop.getLog().logWarning(String.valueOf(e.getMessage()));
+        listenRetryMillis = nowMillis + LISTEN_RETRY_MILLIS;
+      }
+    }
+    return listenRetryMillis;
   }
 
   /** Returns whether the node is a gateway, or a hub of the network file. */
@@ -147,7 +175,7 @@ public final class GatewayTransport implements Transport {
 
   /** Returns null unless the node is a hub. */
   public @Nullable InetSocketAddress getListenAddress() throws IOException {
-    return listener == null ? null : (InetSocketAddress) listener.getLocalAddress();
+    return latestListener == null ? null : (InetSocketAddress) latestListener.getLocalAddress();
   }
 
   @Override
@@ -160,7 +188,10 @@ public final class GatewayTransport implements Transport {
       return Long.MAX_VALUE;
     }
     receiveFromSockets(open, nowMillis);
-    long deadlineMillis = open.poll();
+    long deadlineMillis = Math.min(open.poll(), updateListeners(open, nowMillis));
+    if (open.hasUnstoredNetwork()) {
+      loop.getLog().logWarning("a later network file cannot be stored; free space on the disk");
+    }
     budget.recordConnectionCount(countEstablished());
     for (GatewaySocket socket : new ArrayList<>(sockets)) {
       if (budget.isExhausted()) {
@@ -194,8 +225,10 @@ public final class GatewayTransport implements Transport {
 
   @Override
   public void close() throws IOException {
-    try (Closeable unusedStorage = queueStorage;
-        Closeable unusedListener = listener) {
+    try (Closeable unusedStorage = queueStorage) {
+      for (ServerSocketChannel listener : listeners.values()) {
+        listener.close();
+      }
       for (GatewaySocket socket : sockets) {
         socket.close();
       }
@@ -225,7 +258,7 @@ public final class GatewayTransport implements Transport {
   private void receiveFromSockets(Gateway open, long nowMillis) throws IOException {
     for (SelectionKey key : loop.getSelector().selectedKeys()) {
       if (key.isValid() && key.attachment() == this) {
-        acceptConnection(open);
+        acceptConnection(open, (ServerSocketChannel) key.channel());
       } else if (key.isValid() && key.attachment() instanceof GatewaySocket socket) {
         runStep(
             socket,
@@ -237,8 +270,8 @@ public final class GatewayTransport implements Transport {
     }
   }
 
-  private void acceptConnection(Gateway open) throws IOException {
-    SocketChannel channel = Objects.requireNonNull(listener).accept();
+  private void acceptConnection(Gateway open, ServerSocketChannel listener) throws IOException {
+    SocketChannel channel = listener.accept();
     if (channel == null) {
       return;
     }

@@ -7,13 +7,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves a host name on another thread, since a lookup blocks for seconds during an outage. */
 public final class HostLookup {
+  interface Resolver {
+    InetAddress[] resolveName(String host) throws UnknownHostException;
+  }
+
   private final String host;
+  private final Resolver resolver;
   private final Runnable wakeUp;
   private @Nullable CompletableFuture<InetAddress[]> result;
 
   /** {@code wakeUp} runs when a lookup has ended. */
   public HostLookup(String host, Runnable wakeUp) {
+    this(host, wakeUp, InetAddress::getAllByName);
+  }
+
+  HostLookup(String host, Runnable wakeUp, Resolver resolver) {
     this.host = host;
+    this.resolver = resolver;
     this.wakeUp = wakeUp;
   }
 
@@ -46,8 +56,9 @@ public final class HostLookup {
 
   private InetAddress[] resolveHost() {
     try {
-      return InetAddress.getAllByName(host);
-    } catch (UnknownHostException e) {
+      return resolver.resolveName(host);
+    } catch (UnknownHostException | SecurityException e) {
+      // Android throws the second while the app has no access to the network.
       return new InetAddress[0];
     }
   }

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -14,6 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.driftpost.core.keys.TestEnrollment;
+import org.driftpost.core.network.KeyHolder;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
 import org.driftpost.host.loop.DaemonLog;
@@ -84,6 +89,32 @@ class GatewayTransportTest {
     assertThat(transport.poll(source.node, 0)).isEqualTo(Long.MAX_VALUE);
     assertThat(transport.getGauges()).isEmpty();
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void hubFollowsThePortOfItsNetworkFile() throws IOException {
+    NetworkFile file =
+        TestNetwork.createBuilder(2).putHub("hub", "localhost", findFreePort(), 9).build();
+    TestDevice hub = new TestNetwork(file, 1).addRelay(0);
+    hub.node.enroll(TestEnrollment.createAuthority(file).issueCode(KeyHolder.createForHub(9)));
+    EventLoop loop = new EventLoop(hub.node, network.clock, log);
+    GatewayTransport transport =
+        new GatewayTransport(loop, GatewaySettings.createForUplink(null), directory);
+    loop.addTransport(transport);
+    transports.put(loop, transport);
+    int port = findFreePort();
+
+    NetworkBuilder update = NetworkBuilder.startUpdate(TestEnrollment.SIGNING_KEY, file);
+    hub.node.updateNetwork(update.putHub("hub", "localhost", port, 9).build());
+    transport.poll(hub.node, 0);
+
+    assertThat(transport.getListenAddress().getPort()).isEqualTo(port);
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0)) {
+      return socket.getLocalPort();
+    }
   }
 
   private GatewayTransport openTransport(
