@@ -53,6 +53,8 @@ final class Compactor {
       }
       if (reserve.getSizeBytes() > 0) {
         reserve.delete();
+      } else if (segments.parity.getExcessBytes() > 0) {
+        segments.parity.freeJournals();
       } else {
         compactSegment(selectSegment());
       }
@@ -99,6 +101,17 @@ final class Compactor {
     return !isDiskFull;
   }
 
+  /** Returns whether the parity's journals can grow, and leave the space for a compaction. */
+  boolean hasSpaceForJournals() {
+    return !isDiskFull()
+        && (segments.parity.getExcessBytes() == 0 || hasSpace(budget.commitReserveBytes, 0));
+  }
+
+  /** Returns the result of the latest probe. */
+  boolean isDiskFull() {
+    return isDiskFull && reserve.getSizeBytes() == 0;
+  }
+
   private int getReserveBytes() {
     return 2 * budget.getSegmentBytes(index.getChargedBytes());
   }
@@ -110,6 +123,10 @@ final class Compactor {
   }
 
   private void compactOnFullDisk(long targetBytes) throws IOException {
+    if (segments.storage.getAlarmSpace().getPreallocatedBytes(segments.getHead().name) > 0) {
+      // It would use up those blocks, or give them to whatever has filled the disk.
+      return;
+    }
     for (int i = segments.getAll().size(); i > 0 && segments.getDiskBytes() > targetBytes; i--) {
       Segment segment = selectSegment();
       // Others may have taken the reserve's space, and a failed write would fail the store.
@@ -135,6 +152,8 @@ final class Compactor {
       if (isDiskFull) {
         return;
       }
+    } else {
+      unprobedLimitBytes = 0;
     }
     long targetBytes = budget.getCompactedDiskBytes(index.getChargedBytes());
     for (int i = 0; i < MAX_SEGMENTS_PER_COMMIT && segments.getDiskBytes() > targetBytes; i++) {
@@ -184,6 +203,7 @@ final class Compactor {
     }
     return segments.getDiskBytes()
             + reserve.getSizeBytes()
+            + segments.parity.getExcessBytes()
             + commitBytes
             + copyBytes
             + budget.overheadReserveBytes
@@ -220,7 +240,7 @@ final class Compactor {
 
   private void compactSegment(Segment segment) throws IOException {
     boolean isOldest = segment == segments.getAll().get(0);
-    writer.beginCommit(getCompactionBytes(segment), true);
+    writer.beginCommit(getCompactionBytes(segment), LogWriter.Purpose.COMPACTION);
     if (segment == segments.getHead()) {
       writer.startSegment();
     }

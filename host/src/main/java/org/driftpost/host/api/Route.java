@@ -14,7 +14,7 @@ public enum Route {
   START_SESSION(PAGE, "POST /v1/sessions", "nonce"),
   WATCH_EVENTS(PAGE, "GET /v1/events", ""),
   GET_STATUS(PAGE, "GET /v1/status", ""),
-  LIST_CONTACTS(PAGE, "GET /v1/contacts", ""),
+  LIST_CONTACTS(PAGE, "GET /v1/contacts", "name contact_id"),
   ACCEPT_INVITATION(PAGE, "POST /v1/contacts", "name uri"),
   REMOVE_CONTACT(
       PAGE, "DELETE /v1/contacts", "name contact_id remove_introduced delete_messages keep_name"),
@@ -65,7 +65,7 @@ public enum Route {
   SET_CURSOR(OWNER, "PUT /v1/cursors", "name sequence_number"),
   DELETE_CURSOR(OWNER, "DELETE /v1/cursors", "name"),
   LIST_OUTBOX(PAGE, "GET /v1/outbox", "contact limit before after id state"),
-  LIST_CONVERSATIONS(PAGE, "GET /v1/conversations", "since"),
+  LIST_CONVERSATIONS(PAGE, "GET /v1/conversations", "since include_departed"),
   GET_CONVERSATION(
       PAGE, "GET /v1/conversation", "contact contact_id limit before after from_unread"),
   DELETE_CONVERSATION(PAGE, "DELETE /v1/conversation", "contact contact_id"),
