@@ -42,7 +42,13 @@ final class EpochLedger {
   /** In the stored form, an entry with this hub ID has a peer's zone in place of an epoch. */
   private static final long ZONE_ENTRY_ID = 0;
 
+  /** An entry with this hub ID has the steps for which the peer has been silent. */
+  private static final long SILENCE_ENTRY_ID = 1;
+
+  private static final long SILENCE_STEP_MILLIS = 600_000;
+
   private final Gateway gateway;
+  private final Map<Long, Long> silenceStepsByPeer = new HashMap<>();
 
   /** The gateways, and their zones, for which the copies' acknowledgment flags hold. */
   private final Map<Long, Integer> zonesByPeer = new HashMap<>();
@@ -89,6 +95,8 @@ final class EpochLedger {
       Checkpoint checkpoint = Checkpoint.read(reader);
       if (hubId == ZONE_ENTRY_ID) {
         zonesByPeer.put(peerId, (int) checkpoint.epochId());
+      } else if (hubId == SILENCE_ENTRY_ID) {
+        silenceStepsByPeer.put(peerId, checkpoint.epochId());
       } else {
         getCheckpoints(peerId).put(hubId, checkpoint);
       }
@@ -134,7 +142,11 @@ final class EpochLedger {
       history.clear();
     }
     if (Math.max(checkpointsByPeer.size(), zonesByPeer.size()) > MAX_PEER_COUNT) {
-      List.of(checkpointsByPeer.keySet(), zonesByPeer.keySet(), repeatPeerIds)
+      List.of(
+              checkpointsByPeer.keySet(),
+              zonesByPeer.keySet(),
+              silenceStepsByPeer.keySet(),
+              repeatPeerIds)
           .forEach(peerIds -> peerIds.removeIf(peerId -> !isKnownPeer.test(peerId)));
     }
     FieldWriter repeats = new FieldWriter();
@@ -149,10 +161,9 @@ final class EpochLedger {
             checkpoints.forEach(
                 (hubId, checkpoint) ->
                     checkpoint.write(writer.writeUnsigned(peerId).writeUnsigned(hubId))));
-    zonesByPeer.forEach(
-        (peerId, zone) ->
-            new Checkpoint(zone, 0)
-                .write(writer.writeUnsigned(peerId).writeUnsigned(ZONE_ENTRY_ID)));
+    zonesByPeer.forEach((peerId, zone) -> writeEntry(writer, peerId, ZONE_ENTRY_ID, zone));
+    silenceStepsByPeer.forEach(
+        (peerId, steps) -> writeEntry(writer, peerId, SILENCE_ENTRY_ID, steps));
     getManifest().setMetadata(writer.toByteArray());
     stored = true;
     changed = false;
@@ -185,6 +196,7 @@ final class EpochLedger {
                 zonesByPeer.remove(peerId);
                 checkpointsByPeer.remove(peerId);
                 repeatPeerIds.remove(peerId);
+                silenceStepsByPeer.remove(peerId);
                 changed = true;
               }
             });
@@ -237,6 +249,23 @@ final class EpochLedger {
 
   void removeRepeat(long peerId) {
     changed |= repeatPeerIds.remove(peerId);
+  }
+
+  /** Lets a gateway that restarts often still find that a peer is off. */
+  void recordSilence(long peerId, long silenceMillis) {
+    long steps = silenceMillis / SILENCE_STEP_MILLIS;
+    Long previous =
+        steps == 0 ? silenceStepsByPeer.remove(peerId) : silenceStepsByPeer.put(peerId, steps);
+    changed |= steps != (previous == null ? 0 : previous);
+  }
+
+  long getSilenceMillis(long peerId) {
+    return SILENCE_STEP_MILLIS * silenceStepsByPeer.getOrDefault(peerId, 0L);
+  }
+
+  /** Release 0.5.0 reads the entry as a checkpoint without an acknowledgment. */
+  private static void writeEntry(FieldWriter writer, long peerId, long entryId, long value) {
+    new Checkpoint(value, 0).write(writer.writeUnsigned(peerId).writeUnsigned(entryId));
   }
 
   private static boolean isIntact(Checkpoint checkpoint, List<Checkpoint> ends) {

@@ -78,6 +78,7 @@ public final class Gateway {
   final Clock clock;
   final RandomSource random;
   final long instanceId;
+  final long startMillis;
   final int maxWindowBytes;
   final FileDownloads downloads = new FileDownloads();
   NodeParts node;
@@ -104,6 +105,7 @@ public final class Gateway {
     clock = node.platform().clock();
     random = node.random();
     instanceId = random.nextLong();
+    startMillis = getNowMillis();
     maxWindowBytes = settings.getWindowBytes();
     credentials = createCredentials();
     uplink = createUplink();
@@ -296,6 +298,10 @@ public final class Gateway {
 
   GatewayCustody getCustody() {
     return Objects.requireNonNull(node.policy().getGatewayCustody());
+  }
+
+  long getDailyCapBytes() {
+    return settings.dailyCapBytes();
   }
 
   boolean canAffordRelease() {

@@ -53,6 +53,7 @@ public final class GatewayConnection {
       byte[] proof,
       long instanceId,
       long features,
+      long startMillis,
       FileTransfer files) {}
 
   private final Gateway gateway;
@@ -210,6 +211,11 @@ public final class GatewayConnection {
     return Objects.requireNonNull(peer).instanceId();
   }
 
+  /** Returns when the peer's instance started, at the latest. */
+  long getPeerStartMillis() {
+    return Objects.requireNonNull(peer).startMillis();
+  }
+
   boolean supportsUrgentPackets() {
     return (Objects.requireNonNull(peer).features() & URGENT_PACKET_FEATURE) != 0;
   }
@@ -272,6 +278,7 @@ public final class GatewayConnection {
     hello.writeUnsigned(gateway.maxWindowBytes).writeUnsigned(gateway.instanceId);
     hello.writeUnsigned(Credentials.encodeZone(own.zone));
     hello.writeLengthPrefixed(own.createProof(own.publicKey)).writeUnsigned(URGENT_PACKET_FEATURE);
+    hello.writeUnsigned(Math.max(0, gateway.getNowMillis() - gateway.startMillis) / 1000);
     output.add(stream.sealFrame(hello.toByteArray()));
   }
 
@@ -284,7 +291,10 @@ public final class GatewayConnection {
     FileTransfer files =
         new FileTransfer(gateway, member.getId(), initialOffer, offer, this::queueFrame);
     byte[] proof = hello.readLengthPrefixed();
-    peer = new Peer(member, proof, instanceId, hello.hasRemaining() ? hello.readLong() : 0, files);
+    long features = hello.hasRemaining() ? hello.readLong() : 0;
+    long uptimeSeconds = hello.hasRemaining() ? hello.readUnsigned("uptime", Integer.MAX_VALUE) : 0;
+    long peerStartMillis = gateway.getNowMillis() - 1000 * uptimeSeconds;
+    peer = new Peer(member, proof, instanceId, features, peerStartMillis, files);
     window =
         new FrameWindow(
             Math.min(gateway.maxWindowBytes, peerWindowBytes),

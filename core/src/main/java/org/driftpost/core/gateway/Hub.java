@@ -34,6 +34,9 @@ final class Hub {
   /** A connection that lags further behind a newer one of the same code is closed. */
   private static final int MAX_MIRRORED_BYTES = FrameWindow.MAX_BYTES;
 
+  /** Above the time for which a stopped instance's last bytes can be on their way. */
+  private static final long MIN_OVERLAP_MILLIS = 120_000;
+
   /** The instances that use one gateway's key. */
   private static final class Recipient {
     /** The newest first. */
@@ -45,7 +48,11 @@ final class Hub {
     /** The gateways of which this one is yet to get a {@link Frame#RESUME}. */
     final Set<Long> resumedIds = new LinkedHashSet<>();
 
-    void markActive(long instanceId) {
+    /** When the first of {@link #instanceIds} was last active. */
+    long activeMillis = Long.MIN_VALUE;
+
+    void markActive(long instanceId, long nowMillis) {
+      activeMillis = nowMillis;
       instanceIds.removeElement(instanceId);
       instanceIds.insert(0, instanceId);
       instanceIds.resize(Math.min(MAX_INSTANCE_COUNT, instanceIds.size()));
@@ -59,7 +66,7 @@ final class Hub {
   /** With a shared key: the gateways that have connected since the start. */
   private final Map<Long, Member> unlistedMembers = new LinkedHashMap<>();
 
-  /** By sender, the packets that have arrived while {@link #frozen}. */
+  /** By gateway, the packets and resumptions that have arrived while {@link #frozen}. */
   private final Map<Long, List<Runnable>> deferredAppends = new TreeMap<>();
 
   /** By recipient, the senders whose packets were dropped while it was absent or had a backlog. */
@@ -96,8 +103,13 @@ final class Hub {
     recipient.sessions.forEach(HubSession::handleOtherInstance);
     HubSession session = new HubSession(connection, member.getId(), recipient);
     // A process that has restarted has a new ID, so one that returns was not replaced.
-    session.sharingDetected = recipient.instanceIds.indexOf(instanceId) > 0;
-    recipient.markActive(instanceId);
+    // If this hub has restarted since it saw that ID, the instance's uptime shows the same.
+    int index = recipient.instanceIds.indexOf(instanceId);
+    session.sharingDetected =
+        index > 0
+            || (index < 0
+                && recipient.activeMillis > connection.getPeerStartMillis() + MIN_OVERLAP_MILLIS);
+    recipient.markActive(instanceId, gateway.getNowMillis());
     if (gateway.credentials.usesSharedKey()) {
       introduceMember(member, session);
     }
@@ -244,12 +256,15 @@ final class Hub {
       if (packet.length < Siv.OVERHEAD_BYTES) {
         throw body.createError("a packet has only " + packet.length + " bytes");
       }
+      runOrDefer(() -> appendPacket(recipientId, packet, urgent));
+    }
+
+    /** Runs a change that other connections can see, unless the hub is frozen. */
+    private void runOrDefer(Runnable change) {
       if (frozen) {
-        deferredAppends
-            .computeIfAbsent(id, senderId -> new ArrayList<>())
-            .add(() -> appendPacket(recipientId, packet, urgent));
+        deferredAppends.computeIfAbsent(id, senderId -> new ArrayList<>()).add(change);
       } else {
-        appendPacket(recipientId, packet, urgent);
+        change.run();
       }
     }
 
@@ -306,8 +321,8 @@ final class Hub {
       if (packet != null) {
         return createPacketFrame(packet);
       }
-      if (!queues.hasPackets(id)) {
-        resumeSenders(id);
+      if (pausedSendersByRecipient.containsKey(id) && !queues.hasPackets(id)) {
+        runOrDefer(() -> resumeSenders(id));
       }
       boolean wasDrained = drained;
       drained = true;
@@ -327,7 +342,7 @@ final class Hub {
           confirmed -> {
             if (confirmed && sentPackets.remove(packet)) {
               queues.handleOutcome(packet, true);
-              recipient.markActive(connection.getPeerInstanceId());
+              recipient.markActive(connection.getPeerInstanceId(), gateway.getNowMillis());
               deliveredCount++;
               scheduleSweep();
             }

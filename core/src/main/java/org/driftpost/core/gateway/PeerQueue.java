@@ -298,6 +298,19 @@ final class PeerQueue {
     return silenceStartMillis <= clock.getMonotonicMillis() - OFF_MILLIS;
   }
 
+  /** Returns for how long the peer has been silent, up to the time that makes it off. */
+  long getSilenceMillis() {
+    long nowMillis = clock.getMonotonicMillis();
+    return Math.min(OFF_MILLIS, nowMillis - Math.min(nowMillis, silenceStartMillis));
+  }
+
+  /** Continues a silence of an earlier run. */
+  void restoreSilence(long silenceMillis) {
+    if (silenceMillis > 0) {
+      silenceStartMillis = clock.getMonotonicMillis() - silenceMillis;
+    }
+  }
+
   void handleOutcomes(long number, Map<Long, Outcome> outcomes) {
     long nowMillis = clock.getMonotonicMillis();
     outcomes.forEach(

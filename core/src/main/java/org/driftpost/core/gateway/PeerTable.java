@@ -5,6 +5,7 @@ import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -137,7 +138,7 @@ final class PeerTable {
         }
       }
     }
-    result.fillQueues();
+    result.fillQueues(gateway.getDailyCapBytes());
   }
 
   /** With a shared key, a gateway of this zone may be new since a copy was acknowledged. */
@@ -162,7 +163,14 @@ final class PeerTable {
       for (PeerQueue peer : peers) {
         if ((pending || ignoresAcknowledgmentFlag(peer))
             && peer.needsCopy(index.getAddress(slot))) {
-          result.addCopy(peer, index.getAddress(slot), rank);
+          int neededHours =
+              gateway.getCustody().computeNeededHours(peer.member.zone(), index.getZone(slot));
+          result.addCopy(
+              peer,
+              index.getAddress(slot),
+              index.getLength(slot),
+              rank,
+              remainingHours < neededHours);
         }
       }
     }
@@ -302,19 +310,37 @@ final class PeerTable {
 
   /** The copies that a scan has found for all peers. */
   private static final class ScanResult {
+    /** Above any remaining hours. */
+    private static final int LAST_RANK = Integer.MAX_VALUE - 1;
+
     private final List<PeerQueue> peers = new ArrayList<>();
     private final LongArrayList addresses = new LongArrayList();
 
     /** The rank above the position in the other two lists. */
     private final LongArrayList keys = new LongArrayList();
 
-    void addCopy(PeerQueue peer, long address, int rank) {
+    private final BitSet latePositions = new BitSet();
+    private long totalBytes;
+
+    /** A {@code late} copy would have little chance at its exit. */
+    void addCopy(PeerQueue peer, long address, int length, int rank, boolean late) {
+      latePositions.set(peers.size(), late && rank != CopyQueue.URGENT_RANK);
       keys.add((long) rank << Integer.SIZE | peers.size());
       peers.add(peer);
       addresses.add(address);
+      totalBytes += length;
     }
 
-    void fillQueues() {
+    /**
+     * A backlog above {@code dailyCapBytes} may never end, and by deadline only copies that are
+     * about to expire would cross. The late ones then go last, and in reverse.
+     */
+    void fillQueues(long dailyCapBytes) {
+      if (totalBytes > dailyCapBytes) {
+        for (int i = latePositions.nextSetBit(0); i >= 0; i = latePositions.nextSetBit(i + 1)) {
+          keys.set(i, (LAST_RANK - (keys.get(i) >>> Integer.SIZE)) << Integer.SIZE | i);
+        }
+      }
       Arrays.sort(keys.buffer, 0, keys.size());
       for (int i = 0; i < keys.size(); i++) {
         int position = (int) keys.get(i);

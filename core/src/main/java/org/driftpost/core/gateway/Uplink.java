@@ -83,7 +83,7 @@ final class Uplink {
 
   /** Call it after each reload of the node, and each change of the credentials. */
   void handleReload() {
-    peers.applyCredentials().forEach(this::announceEpochTo);
+    peers.applyCredentials().forEach(this::startPeer);
     announcementsByHub
         .values()
         .forEach(each -> each.retainPeers(peer -> peers.findPeer(peer.id) == peer));
@@ -136,7 +136,8 @@ final class Uplink {
         .forEach(each -> each.startEpoch(epochStartMillis, peers.getPeers()));
   }
 
-  private void announceEpochTo(PeerQueue peer) {
+  private void startPeer(PeerQueue peer) {
+    peer.restoreSilence(epochs.getSilenceMillis(peer.id));
     announcementsByHub.values().forEach(each -> each.addPeer(peer));
   }
 
@@ -275,6 +276,10 @@ final class Uplink {
     }
     peers.scanStore();
     for (PeerQueue peer : peers.getPeers()) {
+      // While this gateway is offline, the peer's answers may be waiting at a hub.
+      if (caughtUp) {
+        epochs.recordSilence(peer.id, peer.getSilenceMillis());
+      }
       if (peer.isIdle()) {
         peer.setRepeatingAll(false);
         epochs.removeRepeat(peer.id);
@@ -380,7 +385,7 @@ final class Uplink {
               ? peers.addMember(new Credentials.Member(publicKey, zone))
               : null;
       if (added != null) {
-        announceEpochTo(added);
+        startPeer(added);
         resumeRepeat(added);
         if (epochs.addPeer(added.id, zone)) {
           requestRepeat(added);

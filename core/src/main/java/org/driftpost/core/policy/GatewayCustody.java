@@ -32,6 +32,9 @@ public final class GatewayCustody {
   /** A gateway that has reached no hub for this long stops attracting copies for other zones. */
   private static final long MAX_OFFLINE_MILLIS = 24 * 3_600_000;
 
+  /** Most workers meet a phone that has their message within a day. A route adds an hour a cost. */
+  private static final int MIN_NEEDED_HOURS = 24;
+
   private final CopyStore copies;
   private final MovementTracker movement;
   private final NetworkFile network;
@@ -167,6 +170,12 @@ public final class GatewayCustody {
     if (urgent) {
       copies.markUrgent(index, slot);
     }
+  }
+
+  /** Returns the lifetime that a copy needs at {@code exitZone} to have a good chance. */
+  public int computeNeededHours(int exitZone, int destination) {
+    float cost = movement.getRoutes().getOverland().getCosts(exitZone)[destination];
+    return MIN_NEEDED_HOURS + (int) Math.min(MIN_NEEDED_HOURS, cost);
   }
 
   private int computeHint(int zone, int destination) {

@@ -194,6 +194,23 @@ class CacheLossTest extends GatewayFixture {
   }
 
   @Test
+  void deviceThatIsOfflineAcrossARestartOfTheHubGetsWhatAnotherWithItsCodeTook() {
+    transferCopies(20);
+    disconnectAll();
+    Host duplicate = addGateway(DESTINATION_SITE, STORAGE_BYTES);
+    connect(source, hub.start());
+    connect(duplicate, hub);
+    runFor(600);
+    List<Long> addresses = depositCopies(source, 20, DESTINATION_SITE);
+    assertArrival(duplicate, addresses, 5);
+    runFor(1);
+
+    connect(destination, hub);
+
+    assertArrival(destination, addresses, TIMEOUT_SECONDS);
+  }
+
+  @Test
   void restartBehindASilentConnectionIsNoSharedCodeAndDelaysNoPacket() {
     connect(source, hub);
     Stream silent = connect(destination, hub);

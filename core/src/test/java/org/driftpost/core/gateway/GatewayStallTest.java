@@ -124,6 +124,38 @@ class GatewayStallTest extends GatewayFixture {
   }
 
   @Test
+  void deadExitIsBypassedThoughTheOriginRestartsEveryTwoHours() {
+    Host neighbor = addGateway(4, STORAGE_BYTES);
+    connect(neighbor, hub);
+    List<Long> addresses = depositCopies(source, 3, DESTINATION_SITE);
+
+    for (int restart = 0; restart < 4; restart++) {
+      assertThat(neighbor.listAddresses()).isEmpty();
+      source.device.restartAfterProcessKill();
+      connect(source.start(), hub);
+      runFor(2 * HOUR_SECONDS);
+    }
+
+    assertThat(neighbor.listAddresses()).containsAll(addresses);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesThatAreAboutToExpireGoLastOnlyInABacklogAboveTheDailyCap(boolean aboveCap) {
+    source.settings = new Gateway.Settings(null, new byte[32], aboveCap ? 100_000 : 1_000_000);
+    List<Long> late = depositCopies(source.start(), 200, DESTINATION_SITE);
+    network.clock.advanceSeconds(66 * HOUR_SECONDS);
+    depositCopies(source, 2000, DESTINATION_SITE);
+
+    connectBoth().maxByteCount = 15_000;
+    runFor(5);
+
+    assertThat(destination.listAddresses())
+        .isNotEmpty()
+        .allMatch(address -> late.contains(address) != aboveCap);
+  }
+
+  @Test
   void hubWithAFullDiskObeysAndPassesARevocation() {
     Host other = addGateway(2, STORAGE_BYTES);
     connect(other, hub);
