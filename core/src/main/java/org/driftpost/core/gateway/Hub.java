@@ -3,6 +3,7 @@ package org.driftpost.core.gateway;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,9 @@ final class Hub {
   /** A connection that lags further behind a newer one of the same code is closed. */
   private static final int MAX_MIRRORED_BYTES = FrameWindow.MAX_BYTES;
 
+  /** Above the time for which a stopped instance's last bytes can be on their way. */
+  private static final long MIN_OVERLAP_MILLIS = 120_000;
+
   /** The instances that use one gateway's key. */
   private static final class Recipient {
     /** The newest first. */
@@ -41,7 +45,14 @@ final class Hub {
     /** First the one that last connected, or took a packet from the queues. */
     final LongArrayList instanceIds = new LongArrayList();
 
-    void markActive(long instanceId) {
+    /** The gateways of which this one is yet to get a {@link Frame#RESUME}. */
+    final Set<Long> resumedIds = new LinkedHashSet<>();
+
+    /** When the first of {@link #instanceIds} was last active. */
+    long activeMillis = Long.MIN_VALUE;
+
+    void markActive(long instanceId, long nowMillis) {
+      activeMillis = nowMillis;
       instanceIds.removeElement(instanceId);
       instanceIds.insert(0, instanceId);
       instanceIds.resize(Math.min(MAX_INSTANCE_COUNT, instanceIds.size()));
@@ -55,8 +66,11 @@ final class Hub {
   /** With a shared key: the gateways that have connected since the start. */
   private final Map<Long, Member> unlistedMembers = new LinkedHashMap<>();
 
-  /** By sender, the packets that have arrived while {@link #frozen}. */
+  /** By gateway, the packets and resumptions that have arrived while {@link #frozen}. */
   private final Map<Long, List<Runnable>> deferredAppends = new TreeMap<>();
+
+  /** By recipient, the senders whose packets were dropped while it was absent or had a backlog. */
+  private final Map<Long, Set<Long>> pausedSendersByRecipient = new HashMap<>();
 
   private boolean frozen;
   private long sweepMillis;
@@ -89,8 +103,13 @@ final class Hub {
     recipient.sessions.forEach(HubSession::handleOtherInstance);
     HubSession session = new HubSession(connection, member.getId(), recipient);
     // A process that has restarted has a new ID, so one that returns was not replaced.
-    session.sharingDetected = recipient.instanceIds.indexOf(instanceId) > 0;
-    recipient.markActive(instanceId);
+    // If this hub has restarted since it saw that ID, the instance's uptime shows the same.
+    int index = recipient.instanceIds.indexOf(instanceId);
+    session.sharingDetected =
+        index > 0
+            || (index < 0
+                && recipient.activeMillis > connection.getPeerStartMillis() + MIN_OVERLAP_MILLIS);
+    recipient.markActive(instanceId, gateway.getNowMillis());
     if (gateway.credentials.usesSharedKey()) {
       introduceMember(member, session);
     }
@@ -124,6 +143,10 @@ final class Hub {
     if (nowMillis >= sweepMillis) {
       queues.deleteUnusedSegments();
       recipientsById.keySet().removeIf(id -> !isMember(id) && !isConnected(id));
+      // With a shared key, a recipient may not have connected since the start.
+      pausedSendersByRecipient
+          .keySet()
+          .removeIf(id -> !isMember(id) && !gateway.credentials.usesSharedKey());
       sweepMillis = nowMillis + IDLE_SWEEP_MILLIS;
     }
     return sweepMillis;
@@ -145,6 +168,24 @@ final class Hub {
 
   private void scheduleSweep() {
     sweepMillis = Math.min(sweepMillis, gateway.getNowMillis() + SWEEP_MILLIS);
+  }
+
+  private void addPausedSender(long recipientId, long senderId) {
+    if (isMember(recipientId) || pausedSendersByRecipient.size() < MAX_UNLISTED_COUNT) {
+      pausedSendersByRecipient
+          .computeIfAbsent(recipientId, id -> new LinkedHashSet<>())
+          .add(senderId);
+    }
+  }
+
+  private void resumeSenders(long recipientId) {
+    Set<Long> senderIds = pausedSendersByRecipient.remove(recipientId);
+    for (long senderId : senderIds == null ? Set.<Long>of() : senderIds) {
+      Recipient sender = recipientsById.get(senderId);
+      if (sender != null) {
+        sender.resumedIds.add(recipientId);
+      }
+    }
   }
 
   private boolean isConnected(long id) {
@@ -206,7 +247,8 @@ final class Hub {
 
     @Override
     public void handleFrame(byte kind, FieldReader body) {
-      if (kind != Frame.PACKET) {
+      boolean urgent = kind == Frame.URGENT_PACKET;
+      if (kind != Frame.PACKET && !urgent) {
         return;
       }
       long recipientId = Frame.readFixedLong(body);
@@ -214,23 +256,30 @@ final class Hub {
       if (packet.length < Siv.OVERHEAD_BYTES) {
         throw body.createError("a packet has only " + packet.length + " bytes");
       }
+      runOrDefer(() -> appendPacket(recipientId, packet, urgent));
+    }
+
+    /** Runs a change that other connections can see, unless the hub is frozen. */
+    private void runOrDefer(Runnable change) {
       if (frozen) {
-        deferredAppends
-            .computeIfAbsent(id, senderId -> new ArrayList<>())
-            .add(() -> appendPacket(recipientId, packet));
+        deferredAppends.computeIfAbsent(id, senderId -> new ArrayList<>()).add(change);
       } else {
-        appendPacket(recipientId, packet);
+        change.run();
       }
     }
 
-    private void appendPacket(long recipientId, byte[] packet) {
+    private void appendPacket(long recipientId, byte[] packet, boolean urgent) {
       if (!isMember(recipientId)
-          || !queues.tryAppend(id, recipientId, packet, isConnected(recipientId))) {
+          || !queues.tryAppend(id, recipientId, packet, urgent, isConnected(recipientId))) {
         droppedCount++;
         // The next sweep lets a disk that has failed be tried again.
         scheduleSweep();
         if (droppedRecipientIds.size() < MAX_DROPPED_COUNT) {
           droppedRecipientIds.add(recipientId);
+        }
+        // Otherwise the recipient can free no space, and a resumed sender would only loop.
+        if (!isConnected(recipientId) || queues.hasPackets(recipientId)) {
+          addPausedSender(recipientId, id);
         }
       }
     }
@@ -250,6 +299,16 @@ final class Hub {
         return new Frame(
             Frame.encode(Frame.DROPPED, removeFirstId(droppedRecipientIds), new byte[0]));
       }
+      if (!recipient.resumedIds.isEmpty()) {
+        long resumedId = removeFirstId(recipient.resumedIds);
+        return new Frame(
+            Frame.encode(Frame.RESUME, resumedId, new byte[0]),
+            confirmed -> {
+              if (!confirmed) {
+                recipient.resumedIds.add(resumedId);
+              }
+            });
+      }
       if (sharingDetected) {
         sharingDetected = false;
         return new Frame(new byte[] {Frame.CODE_SHARED});
@@ -261,6 +320,9 @@ final class Hub {
       HubQueues.Packet packet = recipient.sessions.peek() == this ? queues.pollPacket(id) : null;
       if (packet != null) {
         return createPacketFrame(packet);
+      }
+      if (pausedSendersByRecipient.containsKey(id) && !queues.hasPackets(id)) {
+        runOrDefer(() -> resumeSenders(id));
       }
       boolean wasDrained = drained;
       drained = true;
@@ -280,7 +342,7 @@ final class Hub {
           confirmed -> {
             if (confirmed && sentPackets.remove(packet)) {
               queues.handleOutcome(packet, true);
-              recipient.markActive(connection.getPeerInstanceId());
+              recipient.markActive(connection.getPeerInstanceId(), gateway.getNowMillis());
               deliveredCount++;
               scheduleSweep();
             }
