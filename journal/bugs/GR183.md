@@ -42,7 +42,7 @@ From the code, not tested: a second introduction does not help, and a recipient 
 
 ## Tests
 
-`SimulatorTest.seedsWithAParityMatchBreakNoPromise` is expected to fail. `OpenContactBugTest.replacementIsOfferedAfterARestoreHasLostTheFirstIntroduction` shows the fix.
+`OpenContactBugTest.replacementIsOfferedAfterARestoreHasLostTheFirstIntroduction` shows the fix.
 `OpenContactBugTest.invitationConnectsAReplacementAfterARestoreHasLostTheFirstIntroduction` checks that an invitation works too.
 
 The second parity has changed every seed's disk operations, and the two seeds no longer match. The check is unchanged, so other seeds can; none is known.
