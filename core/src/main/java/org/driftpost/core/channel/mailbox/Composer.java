@@ -54,7 +54,7 @@ record Composer(
       boolean urgent,
       @Nullable Alarm alarm) {
     Kind kind = directory.getKind(id);
-    directory.checkWritable(id);
+    directory.checkWritable(id, alarm != null);
     GroupHead head = kind == Kind.PRIVATE ? null : directory.getHead(id);
     int recipientCount = head == null ? 1 : directory.listRecipients(id, head).size();
     outbox.requireQuota(
@@ -141,7 +141,7 @@ record Composer(
   }
 
   /** Returns the ID of the attempt that follows {@code row}, which it adds if there is none. */
-  long resend(Outbox.Row row) {
+  long resend(Outbox.Row row, int ttlSeconds) {
     OutboxEntry entry = row.entry();
     if (!row.isLatest()) {
       List<Attempt> attempts = entry.getAttempts();
@@ -171,7 +171,7 @@ record Composer(
     Attempt previous = entry.getLatest();
     long expirySeconds =
         Math.min(
-            nowSeconds + previous.getTtlSeconds(),
+            nowSeconds + (ttlSeconds > 0 ? ttlSeconds : previous.getTtlSeconds()),
             entry.getHeader().writtenSeconds() + MessageHeader.MAX_AGE_SECONDS);
     Attempt attempt =
         new Attempt(
@@ -244,7 +244,7 @@ record Composer(
     if (entry.isToGroup() && directory.getKind(id) == Kind.PRIVATE) {
       throw createBlocked(id, "the group's record was lost to damage");
     }
-    directory.checkWritable(id);
+    directory.checkWritable(id, entry.getAlarm() != null);
 
     List<Recipient> recipients = new ArrayList<>(progress.recipients());
     recipients.removeIf(member -> !progress.needsMessage(member));
