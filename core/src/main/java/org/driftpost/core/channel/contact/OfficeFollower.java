@@ -25,6 +25,7 @@ record OfficeFollower(
     Fact offer = findOfficeOffer(contact);
     if (offer != null) {
       commands.acceptIfConnectable(contact, offer);
+      removeNameSuffix(contact, offer.getProfile().name());
     } else if (rules.offices().isRevoked(origin.getLog().issuerId())) {
       transferToOtherOffice(contact);
     }
@@ -38,6 +39,15 @@ record OfficeFollower(
             .flatMap(fact -> contacts.listByDevice(fact.getDeviceId()).stream())
             .collect(Collectors.toList())
         : List.of();
+  }
+
+  /** The switch may have merged the namesake that caused the suffix, which was the same worker. */
+  private void removeNameSuffix(ContactRecord contact, String name) {
+    if (contact.formerNames.contains(name) && StaffGroupLabels.isDerived(contact.name, name)) {
+      contact.formerNames.add(contact.name);
+      contact.name = name;
+      contacts.save(contact);
+    }
   }
 
   /** A colleague may offer the same device. */
