@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.driftpost.core.Node;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.ForwardingStorage;
-import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.store.RecordStore;
 
@@ -103,7 +103,7 @@ public final class StoreSnapshot implements Closeable {
           }
         };
     try {
-      if (RecordStore.open(new MemoryCopy(captured), NodeListener.NONE).isRollbackPossible()) {
+      if (Node.hasLostRecords(new MemoryCopy(captured))) {
         throw createFailure("the store", new IOException("part of it is damaged"));
       }
     } catch (StorageException e) {
