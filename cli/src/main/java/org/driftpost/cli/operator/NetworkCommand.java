@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -184,6 +186,12 @@ public final class NetworkCommand extends OperatorSupport {
           "Revoke an office, or the code of a village, a courier or a hub, and replace the keys that it had.")
   void revokeCodes(
       @Mixin UpdateSigner signer,
+      @Option(
+              names = "--stolen",
+              paramLabel = "TIME",
+              description =
+                  "The earliest time at which a thief can have had the office. Phones keep the colleagues and teams that they had by then. Default: 14 days ago.")
+          @Nullable Instant theftTime,
       @Parameters(
               arity = "1..*",
               paramLabel = "NAME",
@@ -195,10 +203,13 @@ public final class NetworkCommand extends OperatorSupport {
     if (signer.signUpdate(
         true,
         update -> {
+          update.setTheftTime(theftTime);
           names.forEach(name -> revokedNames.add(update.revokeCode(name)));
           if (update.revokesOffice()) {
             advice.add(
-                "The office's teams and lists end on each phone that has the update, and another office takes over by new cards. If its device was stolen, revoke its village too.");
+                "Each phone with the update keeps the colleagues and teams that it had before "
+                    + update.getTheftTime().truncatedTo(ChronoUnit.SECONDS)
+                    + "; if the theft may be earlier, repeat this with --stolen. The office's lists end, and another office takes over by new cards. If its device was stolen, revoke its village too.");
           }
           if (!update.revokesNoCode()) {
             advice.add(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
+import org.driftpost.core.channel.api.Alarm;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.AlarmRecipient;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
@@ -225,6 +227,64 @@ class DepartureTest extends OfficeFixture {
     for (TestEndpoint stolen : List.of(north, earlyThief, impostor, lateThief)) {
       assertThat(describeInbox(stolen)).noneMatch(line -> line.contains("secret"));
     }
+  }
+
+  @Test
+  void revocationKeepsTheColleaguesAndTheTeamFromBeforeTheTheft() {
+    settle();
+    clock.advanceSeconds(1);
+    long theftSeconds = clock.getWallMillis() / 1000;
+    TestEndpoint thief = hire("Mallory", "Red", "sita");
+    north.getMessenger().replaceContact("Chet");
+    TestEndpoint impostor = scanCard(createPhone(), north, "chet");
+    settle();
+    settle();
+    NetworkFile outdated = network;
+    publishOffice("North", north, true, theftSeconds);
+    List.of(north, thief, impostor).forEach(stolen -> stolen.installNetwork(outdated));
+
+    List.of(north, thief, impostor).forEach(stolen -> sendToAll(stolen, "forged"));
+    long alarmId =
+        asha.getMessenger()
+            .sendAlarm("Red", new byte[] {'!'}, Messenger.DEFAULT_TTL_SECONDS, null, new Alarm(null));
+    asha.send("Sita", "private");
+    settle();
+    meetAll();
+
+    assertThat(describeContacts(asha))
+        .containsExactly(
+            "All OFFICE_REVOKED",
+            "Bina",
+            "Chet INTRODUCER_REVOKED",
+            "Mallory INTRODUCER_REVOKED",
+            "North OFFICE_REVOKED",
+            "Red",
+            "Sita");
+    assertThat(describeInbox(bina)).containsExactly("Red: !");
+    assertThat(describeInbox(sita)).contains("Asha: private").noneMatch(line -> line.contains("forged"));
+    assertThat(describeInbox(asha)).isEmpty();
+    assertThat(listStates(asha, alarmId)).contains("Bina DELIVERED", "Mallory CANCELLED");
+    for (TestEndpoint stolen : List.of(north, thief, impostor)) {
+      assertThat(describeInbox(stolen)).allMatch(line -> line.contains("forged"));
+    }
+  }
+
+  @Test
+  void thiefsRemovalDoesNotReachAPhoneThatHasTheRevocation() {
+    settle();
+    clock.advanceSeconds(1);
+    NetworkFile outdated = network;
+    publishOffice("North", north, true, clock.getWallMillis() / 1000);
+    List.of(north, bina).forEach(endpoint -> endpoint.installNetwork(outdated));
+    removeRow(north, "chet");
+    settle();
+    bina.send("Red", "carries the new digest");
+    settle();
+
+    asha.send("Red", "hello");
+    settle();
+
+    assertThat(describeInbox(chet)).contains("Red: hello");
   }
 
   @Test

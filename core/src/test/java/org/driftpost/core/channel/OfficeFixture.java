@@ -31,10 +31,14 @@ abstract class OfficeFixture extends GroupFixture {
 
   /** Signs the change, and installs it on every endpoint. */
   void publishOffice(String name, TestEndpoint office, boolean isRevoked) {
+    publishOffice(name, office, isRevoked, 0);
+  }
+
+  void publishOffice(String name, TestEndpoint office, boolean isRevoked, long theftSeconds) {
     byte[] key = office.getMessenger().getOffice().getPublicKey();
     network =
         NetworkBuilder.startUpdate(NetworkFixtures.SIGNING_KEY, network)
-            .putOffice(new OfficeKeys.OfficeEntry(name, key, isRevoked))
+            .putOffice(new OfficeKeys.OfficeEntry(name, key, isRevoked, theftSeconds))
             .build();
     endpoints.forEach(endpoint -> endpoint.installNetwork(network));
   }

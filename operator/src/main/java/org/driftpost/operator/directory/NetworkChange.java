@@ -88,6 +88,7 @@ public record NetworkChange(
       OfficeEntry old = previous.network().getOfficeKeys().find(office.publicKey());
       if (old == null
           || old.isRevoked() != office.isRevoked()
+          || old.theftSeconds() != office.theftSeconds()
           || !old.name().equals(office.name())) {
         lines.add(
             (office.isRevoked() ? "Removed" : "Added") + " the office " + office.name() + ".");

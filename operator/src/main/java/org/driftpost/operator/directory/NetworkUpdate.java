@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the changes of the next network file. Nothing is written until it is published. */
 public final class NetworkUpdate {
+  /** Longer than a stolen office goes unnoticed. Only colleagues from that time are held. */
+  private static final Duration DEFAULT_THEFT_AGE = Duration.ofDays(14);
+
   /** The longest time until nodes switch to new keys, unless the operator gives another. */
   public static final Duration DEFAULT_OVERLAP = Duration.ofDays(14);
 
@@ -66,6 +69,7 @@ public final class NetworkUpdate {
   private boolean officeChosen;
   private boolean hubRevoked;
   private boolean officeRevoked;
+  private @Nullable Instant theftTime;
   private boolean codeRevoked;
 
   /** The state of another copy with the same rows, whose zones apply without planning. */
@@ -217,15 +221,37 @@ public final class NetworkUpdate {
             Stream.concat(earlierHolders, revocation.villageHolders().stream()).toList()));
   }
 
+  /** Sets the earliest time at which a thief can have had the offices that this update revokes. */
+  public void setTheftTime(@Nullable Instant time) {
+    if (time != null && (time.isAfter(now) || time.getEpochSecond() < 0)) {
+      throw new RefusedException("the time of the theft, " + time + ", must be from 1970 to " + now);
+    }
+    theftTime = time;
+  }
+
+  public Instant getTheftTime() {
+    return theftTime != null ? theftTime : now.minus(DEFAULT_THEFT_AGE);
+  }
+
   /**
    * Removes the office, the hub or the courier called {@code name}, or gives that village a new
    * code. Returns its name.
    */
   public String revokeCode(String name) {
     List<OfficeEntry> offices = listOffices(name);
+    if (offices.isEmpty() && theftTime != null) {
+      // The operator corrects the time of an earlier revocation.
+      offices =
+          previous.network().getOfficeKeys().offices().stream()
+              .filter(office -> RelayRow.isSameName(office.name(), name))
+              .filter(office -> office.theftSeconds() > getTheftTime().getEpochSecond())
+              .toList();
+    }
     if (!offices.isEmpty()) {
       officeRevoked = true;
-      offices.forEach(old -> builder.putOffice(new OfficeEntry(old.name(), old.publicKey(), true)));
+      long theftSeconds = getTheftTime().getEpochSecond();
+      offices.forEach(
+          old -> builder.putOffice(new OfficeEntry(old.name(), old.publicKey(), true, theftSeconds)));
       addRevocation(Revocation.create(KeyHolder.Kind.COURIER, name));
       return offices.get(0).name();
     }

@@ -23,11 +23,11 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
     return holds;
   }
 
-  /** Returns the contact's Bind while a revoked office is the only one to vouch for it. */
+  /** Returns the contact's Bind while an office's thief may be the only one to vouch for it. */
   List<Fact> listOriginHolds(ContactRecord contact) {
     Fact origin = contact.origin;
     return origin != null
-            && offices.isRevoked(origin.getLog().issuerId())
+            && offices.isSuspect(origin)
             && origin.getDeviceId() == contact.deviceId
             && contact.introducerId != 0
         ? List.of(origin)
@@ -211,6 +211,7 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
   boolean allowsTraffic(Fact bind) {
     ContactRecord user = selectBest(listUsers(bind), bind.getDeviceId());
     if (isBlocked(bind)
+        || offices.isSuspect(bind)
         || isContested(bind)
         || (user != null && user.deviceId != bind.getDeviceId())) {
       return false;

@@ -74,7 +74,8 @@ record InventoryReceiver(
     long nowSeconds = clock.getNowSeconds();
     for (GroupRecord group : candidates) {
       Roster roster = Roster.of(group, rules);
-      if (group.isList || digest == roster.log().getInventory().digest()) {
+      // Nobody takes further facts of a revoked office, so its logs can differ for good.
+      if (group.isList || roster.hasRevokedCreator() || digest == roster.log().getInventory().digest()) {
         continue;
       }
       if (roster.findActiveMember(author.getId()) == null) {

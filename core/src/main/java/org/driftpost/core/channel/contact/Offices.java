@@ -2,7 +2,9 @@ package org.driftpost.core.channel.contact;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.OfficeKeys.OfficeEntry;
 
@@ -13,7 +15,11 @@ final class Offices {
   private final boolean isAdHoc;
   private final Map<Long, OfficeEntry> entries = new HashMap<>(0);
 
-  Offices(NetworkFile network) {
+  private final ToLongFunction<Fact> arrivalTimes;
+
+  /** {@code arrivalTimes} returns when this node has stored a fact, in seconds. */
+  Offices(NetworkFile network, ToLongFunction<Fact> arrivalTimes) {
+    this.arrivalTimes = arrivalTimes;
     isAdHoc = network.isAdHoc();
     for (OfficeEntry office : network.getOfficeKeys().offices()) {
       entries.put(Device.computeId(office.publicKey()), office);
@@ -32,6 +38,17 @@ final class Offices {
   boolean isRevoked(long deviceId) {
     OfficeEntry office = entries.get(deviceId);
     return office != null && office.isRevoked();
+  }
+
+  /**
+   * Returns whether the thief of a revoked office may have issued {@code fact}. A thief can
+   * backdate a fact, but not its arrival.
+   */
+  boolean isSuspect(Fact fact) {
+    OfficeEntry office = entries.get(fact.getLog().issuerId());
+    return office != null
+        && office.isRevoked()
+        && arrivalTimes.applyAsLong(fact) >= office.theftSeconds();
   }
 
   String getName(long deviceId) {

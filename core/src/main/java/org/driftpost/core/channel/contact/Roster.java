@@ -43,9 +43,17 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
     return group.logId.issuerId();
   }
 
-  /** Returns whether its creator is a revoked office, which ends every membership. */
-  boolean isRevoked() {
+  boolean hasRevokedCreator() {
     return rules.offices().isRevoked(getCreatorId());
+  }
+
+  /** Returns whether a revocation has ended the group. A team from before the theft goes on. */
+  boolean isRevoked() {
+    if (!hasRevokedCreator()) {
+      return false;
+    }
+    Fact own = group.isList ? null : findLatestOwnBind();
+    return own == null || rules.offices().isSuspect(own);
   }
 
   /** Returns whether the owner has removed the group, and it has not been offered again. */
@@ -237,7 +245,7 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
 
   /** Returns false for a device that only a creator has added who may be a thief. */
   boolean isTrusted(long deviceId) {
-    if (group.freezeEffect.heldDeviceIds().contains(deviceId)) {
+    if (group.freezeEffect.heldDeviceIds().contains(deviceId) || hasSuspectBind(deviceId)) {
       return false;
     }
     return group.trustedDeviceIds != null
@@ -246,9 +254,14 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
             || rules.contacts().listByDevice(deviceId).stream().anyMatch(ContactRecord::isAccepted);
   }
 
+  private boolean hasSuspectBind(long deviceId) {
+    Member member = hasRevokedCreator() ? findActiveMember(deviceId) : null;
+    return member != null && member.getHeads().stream().anyMatch(rules.offices()::isSuspect);
+  }
+
   List<Long> listUntrustedSubjects() {
     List<Long> subjects = new ArrayList<>(0);
-    boolean trustsAll = group.trustedDeviceIds == null && group.freezeEffect.senderId() == 0;
+    boolean trustsAll = group.trustedDeviceIds == null && group.freezeEffect.senderId() == 0 && !hasRevokedCreator();
     for (Member member : trustsAll ? List.<Member>of() : log.getMembers()) {
       if (member.getStatus() == Status.ACTIVE
           && !isTrusted(member.getHeads().get(0).getDeviceId())) {
