@@ -60,6 +60,20 @@ class OpenContactBugTest extends GroupFixture {
   }
 
   @Test
+  void expiredMessageToASecondInvitationOfAKnownDeviceShowsAGap() {
+    alice.getMessenger().removeContact("ben");
+    String invitation = alice.getMessenger().createInvitation("ben");
+    alice.getMessenger().send("ben", new byte[] {'1'}, HOUR_SECONDS, null);
+    alice.send("ben", "second");
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+
+    ben.getMessenger().acceptInvitation("alice", invitation);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeConversation(ben, "alice")).containsExactly("1 missing", "second");
+  }
+
+  @Test
   void returnedDeviceIsOffered() {
     connect(ben, "ben", cai, "cai");
     replaceDevice("ben");

@@ -65,6 +65,22 @@ class OpenRestoreBugTest extends GroupFixture {
   }
 
   @Test
+  void cancelledMessageThatTheLostDiskHasResentShowsAsDelivered() {
+    long messageId = alice.send("ben", "sent again");
+    alice.getMessenger().cancelMessage(messageId);
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().resendMessage(messageId);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(ben.receiveTexts()).containsExactly("sent again");
+    exchangeAll(5 * 24);
+
+    restore(alice, backup);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(getState(alice, messageId)).isEqualTo(org.driftpost.core.channel.api.SentMessage.State.DELIVERED);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "K25: the original cannot know of its copy before the sender does",
       withExceptions = AssertionError.class)

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.util.Arrays;
@@ -94,11 +95,18 @@ final class DecisionLog implements StateNotices.Source {
 
   /** An office is online the most, and the earlier contacts are in the most backups. */
   private void selectReplicas() {
-    replicaDeviceIds.removeIf(deviceId -> !canReplicate(deviceId));
-    Stream.concat(
-            rules.contacts().getAll().stream().filter(ContactRecord::hasAcceptedCard),
-            rules.contacts().getAll().stream())
+    replicaDeviceIds.removeIf(deviceId -> !canReplicate(deviceId) || isSilent(deviceId));
+    Collection<ContactRecord> all = rules.contacts().getAll();
+    Stream.concat(all.stream().filter(ContactRecord::hasAcceptedCard), all.stream())
+        .filter(contact -> !isSilent(contact.deviceId))
         .forEach(this::addReplica);
+    // To a node that has been out of reach, every contact is silent.
+    all.forEach(this::addReplica);
+  }
+
+  private boolean isSilent(long deviceId) {
+    Device device = devices.find(deviceId);
+    return device != null && device.isSilent(clock.getEstimatedSeconds());
   }
 
   private boolean addReplica(ContactRecord contact) {
@@ -113,7 +121,6 @@ final class DecisionLog implements StateNotices.Source {
     return device != null
         && device.hasKeys()
         && !device.isImported()
-        && !device.isSilent(clock.getEstimatedSeconds())
         && rules.findUsableContact(deviceId) != null;
   }
 

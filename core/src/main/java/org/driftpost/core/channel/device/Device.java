@@ -47,7 +47,7 @@ public final class Device extends Channel {
   private final boolean isImported;
   private final Replies replies = new Replies();
 
-  private final SendStream sendStream;
+  private SendStream sendStream;
   private ReceivedRanges receivedRanges = new ReceivedRanges();
 
   /** Whether this node has erased keys that the device may still use. */
@@ -244,6 +244,19 @@ public final class Device extends Channel {
   }
 
   /** After a change, the caller calls {@link Devices#save}. */
+  /**
+   * Continues {@code stream} in place of an unused one, so that the next handshake states it.
+   * Returns false if the device's own has a number, or has been stated.
+   */
+  boolean adoptSendStream(SendStream stream) {
+    if (hasKeys() || sendStream.getLastSequence() > 0 || stream.getLastSequence() == 0 || sendStream.equals(stream)) {
+      return false;
+    }
+    stream.followOrderOf(sendStream);
+    sendStream = stream;
+    return true;
+  }
+
   public ReceivedRanges getReceivedRanges() {
     return receivedRanges;
   }

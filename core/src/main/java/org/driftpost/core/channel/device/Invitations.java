@@ -154,6 +154,9 @@ public record Invitations(
    */
   public Device recordUse(PendingInvitation invitation, byte[] key, int zone, long sealedSeconds) {
     Device device = devices.getOrCreate(key, zone, invitation::getSendStream);
+    if (device.adoptSendStream(invitation.getSendStream())) {
+      devices.save(device);
+    }
     invitation.setDevice(device);
     invitation.replacesUnconfirmedUse =
         device.getSession().state == Session.State.ANSWERED

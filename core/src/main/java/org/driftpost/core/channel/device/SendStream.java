@@ -43,6 +43,11 @@ public final class SendStream {
     lastSeconds++;
   }
 
+  /** Makes the next order keys exceed those of {@code earlier}. */
+  void followOrderOf(SendStream earlier) {
+    lastSeconds = Math.max(lastSeconds, earlier.lastSeconds);
+  }
+
   public long getId() {
     return id;
   }
