@@ -70,7 +70,7 @@ class OpenContactBugTest extends GroupFixture {
     ben.getMessenger().acceptInvitation("alice", invitation);
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(describeConversation(ben, "alice")).containsExactly("1 missing", "second");
+    assertThat(describeConversation(ben, "alice")).containsExactly("gap of 1", "second");
   }
 
   @Test

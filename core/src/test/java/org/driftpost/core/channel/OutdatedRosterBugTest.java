@@ -12,9 +12,6 @@ class OutdatedRosterBugTest extends GroupFixture {
   private final TestEndpoint cai = addContact("cai");
 
   @Test
-  @ExpectedToFail(
-      value = "only two clocks order the addition and the writing",
-      withExceptions = AssertionError.class)
   void messageReachesAMemberThatItsAuthorHadNotHeardOf() {
     createGroup(false, "ben");
     setMembers("ben", "cai");

@@ -104,7 +104,15 @@ final class Recipients {
             && !(wasUntrusted && !roster.isTrusted(deviceId))
             && (bind == null || !rules.isBlocked(bind));
     if (!wasPresent(roster, head, member)) {
-      return isPresent && wasAddedBefore(head, member) ? Standing.MISSED : null;
+      Fact addition = isPresent ? findAdditionBefore(head, member) : null;
+      if (addition == null) {
+        return null;
+      }
+      return head.importedMembers() == null
+              && roster.isTrusted(deviceId)
+              && !member.isInterruptedAfter(addition.getPosition())
+          ? standing
+          : Standing.MISSED;
     }
     if (!isPresent) {
       return Standing.GONE;
@@ -137,14 +145,18 @@ final class Recipients {
     return (past != null && past.isPresent()) || isAddedSinceRestore(head, past);
   }
 
-  /** Two clocks only suggest a resend here, and decide no delivery. */
-  private static boolean wasAddedBefore(GroupHead head, Member member) {
-    return member.getFacts().stream()
-        .anyMatch(
+  /**
+   * Returns the latest Bind that the author lacked although it precedes the writing, or null. Only
+   * the two clocks can order them, so the margin is the most by which nodes let those differ.
+   */
+  private static @Nullable Fact findAdditionBefore(GroupHead head, Member member) {
+    List<Fact> additions =
+        member.select(
             fact ->
                 fact.getKind() == Fact.Kind.BIND
                     && fact.getPosition() > head.log().position()
                     && fact.getProfile().seconds() + ZoneState.MAX_LEAD_SECONDS <= head.seconds());
+    return additions.isEmpty() ? null : additions.get(additions.size() - 1);
   }
 
   /** A merge of two contacts leaves two subjects with one device. */
