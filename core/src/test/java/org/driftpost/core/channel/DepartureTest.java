@@ -278,7 +278,8 @@ class DepartureTest extends OfficeFixture {
     List.of(north, bina).forEach(endpoint -> endpoint.installNetwork(outdated));
     removeRow(north, "chet");
     settle();
-    bina.send("Red", "carries the new digest");
+    asha.send("Red", "makes Bina pass the removal on");
+    settle();
     settle();
 
     asha.send("Red", "hello");

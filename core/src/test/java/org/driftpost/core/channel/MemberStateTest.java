@@ -284,7 +284,7 @@ class MemberStateTest extends GroupFixture {
   }
 
   @Test
-  void memberWhoseEarlierAdditionWasUnknownIsListedAndGetsAResend() {
+  void memberWhoseEarlierAdditionWasUnknownGetsTheMessageAndALaterOneDoesNot() {
     TestEndpoint dana = addContact("dana");
     setMembers("bob", "carol", "dana");
     exchangeAll(2, bob);
@@ -296,9 +296,7 @@ class MemberStateTest extends GroupFixture {
     exchangeAll(2);
 
     assertThat(listStates(bob, id))
-        .containsExactlyInAnyOrder("alice DELIVERED", "carol DELIVERED", "dana CANCELLED");
-    bob.getMessenger().resendMessage(id);
-    exchangeAll(2);
+        .containsExactlyInAnyOrder("alice DELIVERED", "carol DELIVERED", "dana DELIVERED");
     assertThat(dana.receiveTexts()).containsExactly("hello");
     assertThat(carol.receiveTexts()).containsExactly("hello");
   }

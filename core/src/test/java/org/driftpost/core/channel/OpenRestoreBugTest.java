@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -77,7 +78,7 @@ class OpenRestoreBugTest extends GroupFixture {
     restore(alice, backup);
     exchangeAll(2 * RECEIPT_HOURS);
 
-    assertThat(getState(alice, messageId)).isEqualTo(org.driftpost.core.channel.api.SentMessage.State.DELIVERED);
+    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.DELIVERED);
   }
 
   @Test

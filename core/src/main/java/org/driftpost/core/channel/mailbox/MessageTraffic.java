@@ -163,6 +163,16 @@ record MessageTraffic(
   }
 
   @Override
+  public void forEachResentDelivery(Device author, IntConsumer visitor) {
+    for (InboxEntry entry : inbox.listEntries(author.getId())) {
+      InboxEntry.Header header = entry.getHeader();
+      if (header.id() != header.firstId() || header.attemptSeconds() != header.writtenSeconds()) {
+        visitor.accept((int) header.firstId());
+      }
+    }
+  }
+
+  @Override
   public void forEachDelivery(Device author, long sinceSeconds, IntConsumer visitor) {
     for (InboxEntry entry : inbox.listEntries(author.getId())) {
       if (entry.getHeader().deliveredSeconds() > sinceSeconds) {

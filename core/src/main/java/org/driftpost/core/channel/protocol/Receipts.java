@@ -102,6 +102,11 @@ public final class Receipts {
     getLedger(device.getId()).pending.add(shortId, clock.getNowSeconds());
   }
 
+  /** The backup that the device has restored may show a resent message as cancelled. */
+  void repeatResentAcknowledgments(Device device) {
+    traffics.forEachResentDelivery(device, shortId -> requestAcknowledgment(device, shortId));
+  }
+
   /** Stages the acknowledgments and the refusals of the last 3 days as pending again. */
   void repeatAnswers(Device device) {
     long nowSeconds = clock.getNowSeconds();

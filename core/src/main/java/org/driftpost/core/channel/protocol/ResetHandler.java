@@ -3,6 +3,7 @@ package org.driftpost.core.channel.protocol;
 import java.util.Objects;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.HandshakeKeys;
 import org.driftpost.core.channel.device.Handshaker;
 import org.driftpost.core.channel.device.PendingHandshake;
@@ -153,6 +154,9 @@ public record ResetHandler(
       recovery.acceptPeerId(reset.id());
       session.recoveryKeys.fallBackTo(keyIndex);
       handshaker.answerReset(session, reset, sealedSeconds);
+    }
+    if (isRestore && channel instanceof Device device) {
+      receipts.repeatResentAcknowledgments(device);
     }
     PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.RECOVERY);
     if (pending != null && !isAnswer) {

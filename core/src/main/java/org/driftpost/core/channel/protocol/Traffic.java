@@ -51,4 +51,7 @@ public interface Traffic {
    * and was acknowledged, oldest first, so that lost receipts can be repeated.
    */
   default void forEachDelivery(Device author, long sinceSeconds, IntConsumer visitor) {}
+
+  /** As {@link #forEachDelivery}, for the messages of any age that have arrived by a resend. */
+  default void forEachResentDelivery(Device author, IntConsumer visitor) {}
 }

@@ -96,6 +96,10 @@ public final class Traffics {
     return packet.kind() == Packet.Kind.NOTICE ? Outcome.APPLIED : Outcome.UNANSWERED;
   }
 
+  void forEachResentDelivery(Device author, IntConsumer visitor) {
+    all.forEach(traffic -> traffic.forEachResentDelivery(author, visitor));
+  }
+
   void forEachDelivery(Device author, long sinceSeconds, IntConsumer visitor) {
     all.forEach(traffic -> traffic.forEachDelivery(author, sinceSeconds, visitor));
   }
