@@ -7,7 +7,6 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a node searches for a contact to which it has no pending message. */
 class ContactSearchTest extends GroupFixture {
@@ -89,9 +88,6 @@ class ContactSearchTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing in a backup of the same day suggests a move",
-      withExceptions = AssertionError.class)
   void restoredNodeFindsAContactThatHasMovedOnTheDayOfTheBackup() {
     bob = addContact("bob");
     MemoryStorage backup = alice.storage.copy();
@@ -106,9 +102,6 @@ class ContactSearchTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the first search precedes the probe, and the contact cannot read its reset",
-      withExceptions = AssertionError.class)
   void restoredNodeFindsAMovedContactThatHasReplacedTheSession() {
     bob = addContact("bob");
     MemoryStorage backup = alice.storage.copy();

@@ -70,6 +70,7 @@ class OpenRestoreBugTest extends GroupFixture {
     long messageId = alice.send("ben", "sent again");
     alice.getMessenger().cancelMessage(messageId);
     MemoryStorage backup = alice.storage.copy();
+    clock.advanceSeconds(HOUR_SECONDS);
     alice.getMessenger().resendMessage(messageId);
     exchangeAll(RECEIPT_HOURS);
     assertThat(ben.receiveTexts()).containsExactly("sent again");

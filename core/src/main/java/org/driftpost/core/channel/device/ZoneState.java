@@ -55,7 +55,7 @@ public final class ZoneState {
 
   int searchCount;
 
-  /** Whether the envelopes of the only search so far may have been erased unsent. Not stored. */
+  /** Whether the only search so far lacks the probe, or may have been erased unsent. Not stored. */
   boolean isFirstSearchErased;
 
   /** For each zone that this node has left, the last address space that the contact may use. */

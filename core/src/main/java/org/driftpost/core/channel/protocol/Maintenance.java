@@ -60,10 +60,7 @@ public record Maintenance(
       PendingHandshake initiation = session.findHandshake(ReceiveChain.Kind.INVITATION);
       if (session.hasRootKey()) {
         recoverSession(session);
-        if (searchesAtOnce
-            && initiation == null
-            && zones.getPeerSeconds() != 0
-            && zones.getPeerSeconds() + Epochs.EPOCH_SECONDS < nowSeconds) {
+        if (searchesAtOnce && initiation == null && zones.getPeerSeconds() != 0) {
           // The device may have moved since, and have told only the lost disk.
           zones.markPeerOutdated();
         }

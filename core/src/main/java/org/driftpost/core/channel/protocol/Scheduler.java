@@ -155,6 +155,8 @@ public record Scheduler(
     }
     if (isDue(connections.getProbeSeconds(channel))) {
       handshaker.queueProbe(session);
+      // A contact that has moved, and has other keys by now, can read only the probe.
+      channel.getZones().setFirstSearchErased(channel.getZones().getSearchCount() == 1);
       isChanged = true;
     }
     for (PendingHandshake handshake : session.getHandshakes()) {
