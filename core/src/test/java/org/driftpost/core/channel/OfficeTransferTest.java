@@ -6,11 +6,10 @@ import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Asha and Bina start as teammates at North, and get rows at South. */
 class OfficeTransferTest extends OfficeFixture {
-  private static final int WEEK_HOURS = 7 * 24;
-
   private TestEndpoint asha;
   private TestEndpoint bina;
 
@@ -51,13 +50,13 @@ class OfficeTransferTest extends OfficeFixture {
   }
 
   @Test
-  void departureFromTheFirstOfficeHoldsNothingWhileTheSecondIsOutOfRange() {
+  void departureFromTheFirstOfficeEndsOnceTheSecondAnswers() {
     addBothAtSouth();
 
     removeRow(north, "bina");
-    settle(south);
+    settle();
     asha.send("Bina", "text");
-    settle(south);
+    settle();
 
     assertThat(describeInbox(bina)).containsExactly("Asha: text");
   }
@@ -77,12 +76,11 @@ class OfficeTransferTest extends OfficeFixture {
   }
 
   @Test
-  void laterBindOfAnOfficeThatNoLongerAnswersOverridesADepartureForAWeek() {
+  void laterBindOfAnOfficeThatBothHaveLeftDoesNotOverrideADeparture() {
     addBothAtSouth();
     removeBoth(south);
 
     removeRow(north, "bina");
-    exchangeAll(WEEK_HOURS + 24);
     settle();
 
     assertThat(asha.getContact("Bina").problem()).isEqualTo(Contact.Problem.DEPARTED);
@@ -108,6 +106,25 @@ class OfficeTransferTest extends OfficeFixture {
 
     assertThat(describeInbox(chet)).isEmpty();
     assertThat(describeInbox(next)).containsExactly("Bina: text");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "HI6: an office tells only the workers that it has connected",
+      withExceptions = AssertionError.class)
+  void secondOfficeRetiresAPhoneForAColleagueThatOnlyTheFirstHasIntroduced() {
+    removeBoth(north);
+    putRows(south, createRow("Asha", "Blue", ""), createRow("Bina", "Green", ""));
+    scanCard(asha, south, "asha");
+    scanCard(bina, south, "bina");
+    settle();
+
+    south.getMessenger().replaceContact("Bina");
+    settle();
+    sendToAll(asha, "text");
+    settle();
+
+    assertThat(describeInbox(bina)).isEmpty();
   }
 
   private void addBothAtSouth() {
