@@ -27,7 +27,7 @@ final class Sections {
   static final int HUBS = 17;
   static final int GATEWAY_KEYS = 18;
   static final int APP_RELEASE = 19;
-  static final int OFFICE_THEFTS = 20;
+  static final int OFFICE_THEFTS = 21;
   static final int OFFICE_ZONE = 32;
 
   /** A phone rebuilds a relay's edition, so the tag alone says whether that has a section. */

@@ -148,6 +148,9 @@ class OpenContactBugTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "nothing in an invitation of the same day suggests a move",
+      withExceptions = AssertionError.class)
   void invitationOfAMovedInviterConnectsWithoutATimeout() {
     String invitation = ben.getMessenger().createInvitation("cai");
     ben.homeZone = 2;

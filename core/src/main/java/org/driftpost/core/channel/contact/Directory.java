@@ -99,7 +99,7 @@ public record Directory(
       /** It has left, or was removed or blocked, or only an untrusted creator has added it. */
       GONE,
       /**
-       * It is a member, but was gone in between, or its addition was unknown at the writing. Only a
+       * It is a member, but was gone or untrusted in between. Only a
        * resend reaches it.
        */
       MISSED
@@ -197,7 +197,7 @@ public record Directory(
   private Route getRoute(Roster roster) {
     GroupRecord group = roster.group();
     Fact own = roster.findLatestOwnBind();
-    if (!roster.isRevoked()
+    if (!roster.hasRevokedCreator()
         && (group.isCatchingUp() || office.isPaused(roster))
         && group.acceptedLeaveCount != GroupRecord.NOT_ACCEPTED) {
       // An addition may follow each end that has returned so far.

@@ -225,7 +225,7 @@ record FactReceiver(
     Roster roster = Roster.of(group, rules);
     FactLog log = roster.log();
     Fact fact = Fact.decode(roster.getCreatorId(), getPayload(notice), true);
-    if (fact == null || roster.isRevoked()) {
+    if (fact == null || (roster.hasRevokedCreator() && fact.getKind() != Fact.Kind.LEAVE)) {
       return true;
     }
     if (fact.getKind() == Fact.Kind.LEAVE && fact.isProvisional()) {

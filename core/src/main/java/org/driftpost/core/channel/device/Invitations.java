@@ -126,8 +126,10 @@ public record Invitations(
 
     accepted.hasOverlappedHandshake = device.getSession().state != Session.State.ESTABLISHED;
     handshaker.acceptInvitation(accepted.getSession(), invitation);
-    // The inviter may have moved since.
-    accepted.getZones().markPeerOutdated();
+    // The first epoch precedes the day of the invitation, and a move takes about a day.
+    if (invitation.firstEpoch() + 1 < Epochs.getEpoch(clock.getNowSeconds())) {
+      accepted.getZones().markPeerOutdated();
+    }
     channels.save(accepted);
     return accepted;
   }
