@@ -320,10 +320,33 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
-  void ownerThatHasLostAListEndsItsMemberships() {
+  void lostListIsOfferedToItsOwnerWithoutItsRemovedMembers() {
+    TestEndpoint dawa = addContact("dawa");
+    MemoryStorage backup = alice.storage.copy();
+    createGroup(true, "ben", "cai", "dawa");
+    setMembers("ben", "cai");
+    exchangeAll(RECEIPT_HOURS, dawa);
+    inFlight.clear();
+    restore(alice, backup);
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(alice.getContact("group").state()).isEqualTo(Contact.State.INTRODUCED);
+
+    alice.confirmContact("group");
+    alice.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).containsExactly("hello");
+    assertThat(cai.receiveTexts()).containsExactly("hello");
+    assertThat(dawa.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void ownerThatDeclinesALostListEndsItsMemberships() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(true, "ben");
     restore(alice, backup);
+    exchangeAll(RECEIPT_HOURS);
+    alice.getMessenger().declineContact(alice.getContact("group").id());
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);

@@ -47,9 +47,6 @@ class OpenRestoreBugTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K8: only the lost disk knew whether it had removed the member again",
-      withExceptions = AssertionError.class)
   void listMemberAddedAfterTheBackupSurvivesARestore() {
     TestEndpoint cai = addContact("cai");
     createGroup(true, "ben");

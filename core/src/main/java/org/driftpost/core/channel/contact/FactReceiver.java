@@ -252,6 +252,9 @@ record FactReceiver(
           && countUnrequestedFacts(group.sourceDeviceId) >= MAX_UNREQUESTED_FACTS) {
         return false;
       }
+      if (group.isCatchingUp() && isUnconfirmedAddition(roster, fact)) {
+        return false;
+      }
       addGroupFact(roster, fact);
     }
     if (notice.arrival().peerIncarnation() == device.getPeerIncarnation()) {
@@ -263,18 +266,31 @@ record FactReceiver(
     return true;
   }
 
-  private void addGroupFact(Roster roster, Fact fact) {
+  /**
+   * Returns whether {@code fact} adds a member to an own list by a lost disk, which may have removed
+   * it again. Only the witnesses know that. The owner answers for a whole list that was lost.
+   */
+  private boolean isUnconfirmedAddition(Roster roster, Fact fact) {
     GroupRecord group = roster.group();
     Member previous = roster.log().findMember(fact.getSubject());
-    List<Fact> added = new ArrayList<>(List.of(fact));
-    if (group.isList
+    return group.isList
         && roster.isOwned()
         && !group.isManaged
         && fact.getKind() == Fact.Kind.BIND
+        && !roster.isOffered()
         && (previous == null
             || !(previous.isPresent()
-                || RosterChange.isAddedSinceRestore(previous, identity.getIncarnation())))) {
-      // A restore has lost the addition, and few members know whether a removal has followed it.
+                || RosterChange.isAddedSinceRestore(previous, identity.getIncarnation())))
+        && Roster.listWitnesses(roster.log(), Roster.WITNESS_COUNT).stream()
+            .filter(witness -> witness.getHeads().get(0).getPosition() < fact.getPosition())
+            .map(witness -> devices.find(GroupReconciler.getActiveDeviceId(witness)))
+            .noneMatch(witness -> witness != null && inventories.peers().hasAnswered(witness, roster.log(), identity.getIncarnation()));
+  }
+
+  private void addGroupFact(Roster roster, Fact fact) {
+    GroupRecord group = roster.group();
+    List<Fact> added = new ArrayList<>(List.of(fact));
+    if (isUnconfirmedAddition(roster, fact)) {
       FactIssuer issuer = signer.createIssuer(group, roster.log().merge(added));
       issuer.remove(fact.getSubject());
       added.add(0, issuer.getIssued().get(0));

@@ -104,12 +104,6 @@ record GroupReconciler(
     return awaited;
   }
 
-  private boolean hasAnswered(Roster roster, Device device) {
-    PeerLog peer = peers.get(device, roster.group().logId);
-    return peer.answeredIncarnation == identity.getIncarnation()
-        && roster.log().getInventory().containsAll(peer.acknowledged);
-  }
-
   private void finishCatchUp(Roster roster) {
     GroupRecord group = roster.group();
     limitStartTimes(group);
@@ -121,7 +115,7 @@ record GroupReconciler(
     boolean awaitsAnswer =
         roster.isOwned() && roster.log().getMembers().stream().anyMatch(this::isInvitedInBackup);
     for (Device device : listAwaitedDevices(roster)) {
-      boolean isAnswered = hasAnswered(roster, device);
+      boolean isAnswered = peers.hasAnswered(device, roster.log(), identity.getIncarnation());
       hasAnswer |= isAnswered;
       awaitsAnswer |= !isAnswered;
       if (isAnswered && device.getId() == roster.getCreatorId()) {

@@ -91,8 +91,8 @@ record HeaderReceiver(
     group.acceptedLeaveCount = isOwned && group.isManaged ? 0 : GroupRecord.NOT_ACCEPTED;
     group.summary = isOwned ? null : header.summary();
     group.isDenied = header.isFromCreator() && header.isDenied();
-    // A lost list stays lost: its members have yet to learn that.
-    group.isLeaving = isOwned && header.isList();
+    // An office's list ends unless its sheet has it.
+    group.isLeaving = isOwned && header.isList() && header.isManaged();
     if (!header.isFromCreator() || arrival.opensWithKeyFromBackup()) {
       // Carriers repeat old notices, whose roster may be as outdated as a backup's.
       group.catchUpSeconds = clock.getNowSeconds();

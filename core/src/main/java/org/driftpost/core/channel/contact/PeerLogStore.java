@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.fact.FactLog;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
@@ -50,6 +51,13 @@ final class PeerLogStore {
       peer.dueInventory = entry.peer().dueInventory;
     }
     return peer;
+  }
+
+  /** Returns whether the device has told this incarnation its facts, and all have arrived. */
+  boolean hasAnswered(Device device, FactLog log, long ownIncarnation) {
+    PeerLog peer = get(device, log.getId());
+    return peer.answeredIncarnation == ownIncarnation
+        && log.getInventory().containsAll(peer.acknowledged);
   }
 
   /** Stages the record, or on a full store only keeps it in memory. */
