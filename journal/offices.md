@@ -19,7 +19,7 @@
 ## Revocation
 
 "Void from then on" can mean later facts only, or all of them. With the first, whoever a thief has added or rebound before the revocation stays for ever, and nobody can remove them. So all are void: the groups end, and the introduced contacts are held.
-The cost is that a district's colleagues cannot write to each other, also in an alarm, until they have new cards or keep each contact by hand. A date of the theft would spare that, but a thief can backdate a fact.
+The cost is that a district's colleagues cannot write to each other, also in an alarm, until they have new cards or keep each contact by hand. A date of the theft would spare that, but a thief can backdate a fact. Release 0.6.0 compares the date with a fact's arrival instead: [KB9](bugs/KB9.md).
 
 ## What failed
 

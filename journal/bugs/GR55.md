@@ -30,6 +30,10 @@ Three seeds failed at 49cfa121. They pass at e699ecda only because their runs ha
 
 Of the 6,000 seeds from 2000000900001, two fail at e699ecda. One is [GR126](GR126.md). In 2000000903755, a restored node waits for a contact that is on a trip; I did not trace its handshakes.
 
-**Cost.** 12 small envelopes for each of those events, and up to 96 more if the contact stays silent. An inviter that is often switched off dates its invitations earlier, so they all count as old. One flag in the channel record.
+**Second fix (0.6.0).** Both dropped attempts of that table are now in: a restored node with at most 128 channels searches at once for every contact, and a first search is repeated with the probe.
 
-**Test.** `ContactSearchTest`, `MovedMemberTest`, `PairHandshakeTest`; `OpenContactBugTest.invitationOfAMovedInviterConnectsWithoutATimeout` and two tests of `ContactSearchTest` are expected to fail.
+A search with every accepted invitation passed its test too, and was dropped: a backup from before the search reused the lost disk's addresses (`RestoreTest.backupFromBeforeTheHandshakeCompletedRecovers`). So an inviter that has moved on the day of its invitation is still found late.
+
+**Cost.** 12 small envelopes for each of those events, and for each contact at a restore; up to 24 more with the probe, and up to 96 if the contact stays silent. An inviter that is often switched off dates its invitations earlier, so they all count as old. One flag in the channel record.
+
+**Test.** `ContactSearchTest`, `MovedMemberTest`, `PairHandshakeTest`; `OpenContactBugTest.invitationOfAMovedInviterConnectsWithoutATimeout` is expected to fail.

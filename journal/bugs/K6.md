@@ -6,8 +6,10 @@
 
 **Cause.** An author writes to the roster that it has.
 
-**Fix.** Once the entry arrives, a member that was added over 15 minutes before the writing is listed as `cancelled`, and a resend reaches it. It is not sent the message by itself: no packet orders the addition and the writing, so only two clocks do. An addition before the writing, and one after it by a creator whose clock is behind, give every node the same packets and times. Any rule that sends the message in the first case therefore shows a new member an earlier message in the second, and no complete fix exists.
+**First fix (0.4.0).** A member that was added over 15 minutes before the writing was listed as `cancelled`, and a resend reached it. It did not get the message by itself, because only two clocks order the addition and the writing.
 
-**Cost.** None.
+**Fix.** That member now gets the message, unless the creator is untrusted or the member has been removed since. The proof against that needs a clock that is wrong by more than nodes tolerate, whereas the loss happened in plain use.
 
-**Test.** `MemberStateTest`. `OutdatedRosterBugTest.messageReachesAMemberThatItsAuthorHadNotHeardOf` is expected to fail.
+**Cost.** A creator whose clock is over 15 minutes behind, or a thief who sets it back, lets a new member read the team's messages of that span that have not expired. A member that was added in the 15 minutes before the writing still misses the message. A `delivered` message becomes `sent` again when its author learns of the member.
+
+**Test.** `OutdatedRosterBugTest.messageReachesAMemberThatItsAuthorHadNotHeardOf`, `MemberStateTest`.

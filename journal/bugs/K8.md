@@ -1,13 +1,13 @@
-# K8: a list's owner does not get a lost list back, and its members never learn that
+# K8: a list's owner does not get a lost list or its later members back
 
-**Found by.** the documents of 0.3.0.
+**Found by.** The documents of 0.3.0.
 
-**Symptom.** After the owner restored a backup from before a list, its members showed an active list that nobody could write to.
+**Symptom.** After the owner restored a backup from before a list, its members showed an active list that nobody could write to. From 0.4.0 the owner ended those memberships, and also those that it had added to a list after the backup.
 
-**Cause.** The list's signature key and members are only on the owner's lost disk, and the owner ignored the members' status.
+**Cause.** "Added" and "added, then removed while the member was away" leave the same disks at the owner and at that member. This entry called a recovery impossible for that reason. But the list's first 8 members keep its removals, and the owner already relies on them for the members of its backup.
 
-**Fix.** The owner answers that status with the end of the membership, as it does for a lost addition. Recovering either is not possible: "added" and "added, then removed while the member was away" leave the same disks.
+**Fix.** A returned addition stays if one of those witnesses that precedes it has answered. Until then it waits, and at the end of the catch-up it is removed as before. A whole lost list is offered to its owner, as a lost team is, with the members that return it.
 
-**Cost.** None.
+**Cost.** A removal that has reached neither the member nor the witness is undone, as it is for a member of the backup. A lost list is offered again although the lost disk may have deleted it. Members whose contact the backup lacks do not return, so the simulator keeps its exemption for lost additions.
 
-**Test.** `ExclusionTest.ownerThatHasLostAListEndsItsMemberships`. `OpenRestoreBugTest.listMemberAddedAfterTheBackupSurvivesARestore` is expected to fail.
+**Test.** `OpenRestoreBugTest.listMemberAddedAfterTheBackupSurvivesARestore`, `ExclusionTest.lostListIsOfferedToItsOwnerWithoutItsRemovedMembers`, `RestoredCreatorRosterTest.lostAdditionDoesNotReadmitAListMemberThatHasMissedItsRemoval`.

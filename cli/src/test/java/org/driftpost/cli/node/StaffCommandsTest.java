@@ -364,6 +364,9 @@ class StaffCommandsTest {
     assertThat(TestNode.execute("network", "revoke", "west office", directory).out())
         .contains("Revoked West office.")
         .doesNotContain("switch keys");
+    String stolen = "--stolen=2020-01-31T15:00Z";
+    assertThat(TestNode.execute("network", "revoke", "west office", stolen, directory).out())
+        .contains("before 2020-01-31T15:00:00Z");
     desk.run("network", "install", networkFile);
     desk.checkFailure(1, "revoked", "staff", "sync", sheet);
     assertThat(desk.run("status")).contains("revoked this office");

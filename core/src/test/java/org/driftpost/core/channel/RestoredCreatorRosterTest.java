@@ -253,7 +253,34 @@ class RestoredCreatorRosterTest extends GroupFixture {
     exchangeAll(3 * RECEIPT_HOURS, cai);
 
     assertThat(listMemberNames(alice)).containsExactly("cai");
+    // The addition waits for the witness until the catch-up ends.
+    exchangeAll(3 * 24, cai);
+    assertThat(listMemberNames(alice)).containsExactly("cai");
     assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostAdditionDoesNotReadmitAListMemberThatHasMissedItsRemoval(boolean isWitnessAway) {
+    TestEndpoint cai = addContact("cai");
+    createGroup(true, "ben");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben", "cai");
+    exchangeAll(2);
+    acceptGroup(cai);
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben");
+    exchangeAll(RECEIPT_HOURS, cai);
+    inFlight.clear();
+
+    restore(alice, backup);
+    TestEndpoint[] offline = isWitnessAway ? new TestEndpoint[] {ben} : new TestEndpoint[0];
+    exchangeAll(4 * 24, offline);
+    alice.send("group", "confidential");
+    exchangeAll(RECEIPT_HOURS, offline);
+
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+    assertThat(cai.receiveTexts()).isEmpty();
   }
 
   @Test
