@@ -397,7 +397,8 @@ public record Directory(
             roster.getHeadPosition(identity.getIncarnation()),
             roster.log().getInventory().leaves()),
         contacts.getBlockSerial(),
-        clock.getWallSeconds(),
+        // A date that is ahead would give the message to the members that are added after it.
+        clock.getEstimatedSeconds(),
         roster.group().isCatchingUp(),
         roster.listUntrustedSubjects(),
         null);

@@ -277,7 +277,7 @@ record FactReceiver(
         && roster.isOwned()
         && !group.isManaged
         && fact.getKind() == Fact.Kind.BIND
-        && !roster.isOffered()
+        && !(roster.isOffered() || (group.sourceDeviceId != 0 && group.isCatchingUp()))
         && (previous == null
             || !(previous.isPresent()
                 || RosterChange.isAddedSinceRestore(previous, identity.getIncarnation())))

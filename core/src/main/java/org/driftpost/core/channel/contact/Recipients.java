@@ -154,6 +154,7 @@ final class Recipients {
         member.select(
             fact ->
                 fact.getKind() == Fact.Kind.BIND
+                    && !fact.isLocal()
                     && fact.getPosition() > head.log().position()
                     && fact.getProfile().seconds() + ZoneState.MAX_LEAD_SECONDS <= head.seconds());
     return additions.isEmpty() ? null : additions.get(additions.size() - 1);
