@@ -12,6 +12,8 @@
 
 **Failed attempt.** A returned replacement first repeated the owner's command. A restored creator then signed a Retire that was concurrent with its lost disk's Bind, which cut the member's new phone off (`TeamMigrationTest`). It now holds the device, as a report does.
 
+The simulator found that a full pass chose other replicas, because silence made a contact ineligible. Silence now only orders the candidates.
+
 **Still open.** A message that the owner writes before the first replica has answered can reach the device. Nothing returns if the decision never left the lost phone, if the backup knows none of the replicas, if they all run 0.5.0, or beyond the latest 8 pages of 12 decisions. The simulator therefore keeps its exemption for the time until the return, and checks a returned block as any other.
 
 **Cost.** Four notices of 229 bytes for each decision, and after a restore one for each page and replica. At most 1.9 kB at a replica, which learns when and how often the owner decides.

@@ -37,11 +37,14 @@ public record OfficeKeys(List<OfficeEntry> offices) {
   }
 
   /**
-   * Returns a copy with {@code office} in place of the entry of its key. A revoked entry gives way only to an earlier theft.
+   * Returns a copy with {@code office} in place of the entry of its key. A revoked entry gives way
+   * only to an earlier theft.
    */
   OfficeKeys put(OfficeEntry office) {
     OfficeEntry previous = find(office.publicKey());
-    if (previous != null && previous.isRevoked() && !(office.isRevoked() && office.theftSeconds() < previous.theftSeconds())) {
+    if (previous != null
+        && previous.isRevoked()
+        && !(office.isRevoked() && office.theftSeconds() < previous.theftSeconds())) {
       return this;
     }
     List<OfficeEntry> changed = new ArrayList<>(offices);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.channel.api.Alarm;
-import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.AlarmRecipient;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
@@ -246,7 +245,8 @@ class DepartureTest extends OfficeFixture {
     List.of(north, thief, impostor).forEach(stolen -> sendToAll(stolen, "forged"));
     long alarmId =
         asha.getMessenger()
-            .sendAlarm("Red", new byte[] {'!'}, Messenger.DEFAULT_TTL_SECONDS, null, new Alarm(null));
+            .sendAlarm(
+                "Red", new byte[] {'!'}, Messenger.DEFAULT_TTL_SECONDS, null, new Alarm(null));
     asha.send("Sita", "private");
     settle();
     meetAll();
@@ -261,7 +261,9 @@ class DepartureTest extends OfficeFixture {
             "Red",
             "Sita");
     assertThat(describeInbox(bina)).containsExactly("Red: !");
-    assertThat(describeInbox(sita)).contains("Asha: private").noneMatch(line -> line.contains("forged"));
+    assertThat(describeInbox(sita))
+        .contains("Asha: private")
+        .noneMatch(line -> line.contains("forged"));
     assertThat(describeInbox(asha)).isEmpty();
     assertThat(listStates(asha, alarmId)).contains("Bina DELIVERED", "Mallory CANCELLED");
     for (TestEndpoint stolen : List.of(north, thief, impostor)) {

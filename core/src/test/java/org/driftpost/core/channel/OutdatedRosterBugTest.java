@@ -25,6 +25,21 @@ class OutdatedRosterBugTest extends GroupFixture {
   }
 
   @Test
+  void authorsDateAheadGivesALaterMemberNoEarlierMessage() {
+    createGroup(false, "ben");
+    clock.setWallMillis(clock.getWallMillis() + 6000L * HOUR_SECONDS);
+    ben.send("group", "earlier");
+    clock.setWallMillis(clock.getWallMillis() - 6000L * HOUR_SECONDS);
+    setMembers("ben", "cai");
+    exchangeAll(2);
+    acceptGroup(cai);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(alice.receiveTexts()).containsExactly("earlier");
+    assertThat(cai.receiveTexts()).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "only the absent creator may know of a removal that the backup lacks",
       withExceptions = AssertionError.class)

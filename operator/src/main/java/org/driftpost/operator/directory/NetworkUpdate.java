@@ -224,7 +224,8 @@ public final class NetworkUpdate {
   /** Sets the earliest time at which a thief can have had the offices that this update revokes. */
   public void setTheftTime(@Nullable Instant time) {
     if (time != null && (time.isAfter(now) || time.getEpochSecond() < 0)) {
-      throw new RefusedException("the time of the theft, " + time + ", must be from 1970 to " + now);
+      throw new RefusedException(
+          "the time of the theft, " + time + ", must be from 1970 to " + now);
     }
     theftTime = time;
   }
@@ -251,7 +252,8 @@ public final class NetworkUpdate {
       officeRevoked = true;
       long theftSeconds = getTheftTime().getEpochSecond();
       offices.forEach(
-          old -> builder.putOffice(new OfficeEntry(old.name(), old.publicKey(), true, theftSeconds)));
+          old ->
+              builder.putOffice(new OfficeEntry(old.name(), old.publicKey(), true, theftSeconds)));
       addRevocation(Revocation.create(KeyHolder.Kind.COURIER, name));
       return offices.get(0).name();
     }

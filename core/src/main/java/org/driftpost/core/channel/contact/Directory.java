@@ -98,10 +98,7 @@ public record Directory(
       PRESENT,
       /** It has left, or was removed or blocked, or only an untrusted creator has added it. */
       GONE,
-      /**
-       * It is a member, but was gone or untrusted in between. Only a
-       * resend reaches it.
-       */
+      /** It is a member, but was gone or untrusted in between. Only a resend reaches it. */
       MISSED
     }
   }

@@ -267,8 +267,9 @@ record FactReceiver(
   }
 
   /**
-   * Returns whether {@code fact} adds a member to an own list by a lost disk, which may have removed
-   * it again. Only the witnesses know that. The owner answers for a whole list that was lost.
+   * Returns whether {@code fact} adds a member to an own list by a lost disk, which may have
+   * removed it again. Only the witnesses know that. The owner answers for a whole list that was
+   * lost.
    */
   private boolean isUnconfirmedAddition(Roster roster, Fact fact) {
     GroupRecord group = roster.group();
@@ -284,7 +285,12 @@ record FactReceiver(
         && Roster.listWitnesses(roster.log(), Roster.WITNESS_COUNT).stream()
             .filter(witness -> witness.getHeads().get(0).getPosition() < fact.getPosition())
             .map(witness -> devices.find(GroupReconciler.getActiveDeviceId(witness)))
-            .noneMatch(witness -> witness != null && inventories.peers().hasAnswered(witness, roster.log(), identity.getIncarnation()));
+            .noneMatch(
+                witness ->
+                    witness != null
+                        && inventories
+                            .peers()
+                            .hasAnswered(witness, roster.log(), identity.getIncarnation()));
   }
 
   private void addGroupFact(Roster roster, Fact fact) {

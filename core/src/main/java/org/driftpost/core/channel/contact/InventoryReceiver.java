@@ -75,7 +75,9 @@ record InventoryReceiver(
     for (GroupRecord group : candidates) {
       Roster roster = Roster.of(group, rules);
       // Nobody takes further facts of a revoked office, so its logs can differ for good.
-      if (group.isList || roster.hasRevokedCreator() || digest == roster.log().getInventory().digest()) {
+      if (group.isList
+          || roster.hasRevokedCreator()
+          || digest == roster.log().getInventory().digest()) {
         continue;
       }
       if (roster.findActiveMember(author.getId()) == null) {

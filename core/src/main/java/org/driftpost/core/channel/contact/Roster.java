@@ -261,7 +261,10 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
 
   List<Long> listUntrustedSubjects() {
     List<Long> subjects = new ArrayList<>(0);
-    boolean trustsAll = group.trustedDeviceIds == null && group.freezeEffect.senderId() == 0 && !hasRevokedCreator();
+    boolean trustsAll =
+        group.trustedDeviceIds == null
+            && group.freezeEffect.senderId() == 0
+            && !hasRevokedCreator();
     for (Member member : trustsAll ? List.<Member>of() : log.getMembers()) {
       if (member.getStatus() == Status.ACTIVE
           && !isTrusted(member.getHeads().get(0).getDeviceId())) {

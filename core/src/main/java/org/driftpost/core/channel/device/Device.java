@@ -249,7 +249,10 @@ public final class Device extends Channel {
    * Returns false if the device's own has a number, or has been stated.
    */
   boolean adoptSendStream(SendStream stream) {
-    if (hasKeys() || sendStream.getLastSequence() > 0 || stream.getLastSequence() == 0 || sendStream.equals(stream)) {
+    if (hasKeys()
+        || sendStream.getLastSequence() > 0
+        || stream.getLastSequence() == 0
+        || sendStream.equals(stream)) {
       return false;
     }
     stream.followOrderOf(sendStream);
