@@ -28,7 +28,7 @@ record StaffGroupLabels(ContactStore contacts, GroupStore groups) {
   }
 
   /** Returns whether {@link ContactStore#selectUnusedName} can give {@code labelName}. */
-  private static boolean isDerived(String labelName, String name) {
+  static boolean isDerived(String labelName, String name) {
     return labelName.matches(Pattern.quote(name) + "(-\\d+)?");
   }
 
