@@ -12,9 +12,6 @@ class OutdatedRosterBugTest extends GroupFixture {
   private final TestEndpoint cai = addContact("cai");
 
   @Test
-  @ExpectedToFail(
-      value = "only two clocks order the addition and the writing",
-      withExceptions = AssertionError.class)
   void messageReachesAMemberThatItsAuthorHadNotHeardOf() {
     createGroup(false, "ben");
     setMembers("ben", "cai");
@@ -25,6 +22,21 @@ class OutdatedRosterBugTest extends GroupFixture {
     assertThat(alice.receiveTexts()).containsExactly("hello");
 
     assertThat(cai.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void authorsDateAheadGivesALaterMemberNoEarlierMessage() {
+    createGroup(false, "ben");
+    clock.setWallMillis(clock.getWallMillis() + 6000L * HOUR_SECONDS);
+    ben.send("group", "earlier");
+    clock.setWallMillis(clock.getWallMillis() - 6000L * HOUR_SECONDS);
+    setMembers("ben", "cai");
+    exchangeAll(2);
+    acceptGroup(cai);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(alice.receiveTexts()).containsExactly("earlier");
+    assertThat(cai.receiveTexts()).isEmpty();
   }
 
   @Test
