@@ -6,3 +6,4 @@
 - **Fix:** That second attempt moved into `Backup.read`, so every restore makes it, also for older backups.
 - **Cost:** A wrong password with outer spaces takes two key derivations.
 - **Test:** `DeviceTest.passwordThatEndsInASpaceRestoresAsItWasTyped`.
+- **Regression:** The rewrite that streams backups (SR7) dropped the second attempt, and the app's test found that. `Backup.openWithSecret` now serves both readers.

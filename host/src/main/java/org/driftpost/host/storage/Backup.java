@@ -1,6 +1,7 @@
 package org.driftpost.host.storage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -32,6 +33,10 @@ public final class Backup {
   /** Writes an archive, and closes {@code output} only after success. */
   public interface ArchiveWriter {
     void writeArchive(OutputStream output) throws IOException;
+  }
+
+  private interface Opener {
+    Backup openBackup(byte[] secret) throws IOException;
   }
 
   private interface ArchiveSource {
@@ -97,8 +102,28 @@ public final class Backup {
       skipFileHeader(input, description);
       start = Arrays.copyOf(start, Streams.readFully(input, start));
     }
-    PassphraseCipher cipher =
-        PassphraseCipher.createForSealed(secretSource.getSecret(), start, description);
+    byte[] sealedStart = start;
+    return openWithSecret(
+        secretSource.getSecret(), secret -> verifyFile(file, sealedStart, secret));
+  }
+
+  /** The page trims a new passphrase, but a backup of another origin may have the spaces. */
+  private static Backup openWithSecret(byte[] secret, Opener opener) throws IOException {
+    try {
+      return opener.openBackup(secret);
+    } catch (RefusedException wrongSecret) {
+      String passphrase = new String(secret, UTF_8);
+      String trimmed = passphrase.replaceAll("^[\\s\\p{Z}]+|[\\s\\p{Z}]+$", "");
+      if (trimmed.equals(passphrase)) {
+        throw wrongSecret;
+      }
+      return opener.openBackup(trimmed.getBytes(UTF_8));
+    }
+  }
+
+  private static Backup verifyFile(Path file, byte[] start, byte[] secret) throws IOException {
+    String description = file.toString();
+    PassphraseCipher cipher = PassphraseCipher.createForSealed(secret, start, description);
     byte[] header = Arrays.copyOf(start, PassphraseCipher.HEADER_BYTES);
     Backup backup = new Backup(() -> openPlaintext(file, cipher, header));
     try (InputStream plaintext = backup.source.openArchive()) {
@@ -136,8 +161,10 @@ public final class Backup {
   public static Backup read(InputStream input, String description, SecretSource secretSource)
       throws IOException {
     skipFileHeader(input, description);
-    return new Backup(
-        PassphraseCipher.open(secretSource.getSecret(), readArchive(input), description));
+    byte[] typedSecret = secretSource.getSecret();
+    byte[] sealed = readArchive(input);
+    return openWithSecret(
+        typedSecret, secret -> new Backup(PassphraseCipher.open(secret, sealed, description)));
   }
 
   /** Writes a new file; an existing one is an error. */
