@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -46,9 +47,6 @@ class OpenRestoreBugTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K8: only the lost disk knew whether it had removed the member again",
-      withExceptions = AssertionError.class)
   void listMemberAddedAfterTheBackupSurvivesARestore() {
     TestEndpoint cai = addContact("cai");
     createGroup(true, "ben");
@@ -62,6 +60,23 @@ class OpenRestoreBugTest extends GroupFixture {
     exchangeAll(2 * RECEIPT_HOURS);
 
     assertThat(listMemberNames(alice)).containsExactly("ben", "cai");
+  }
+
+  @Test
+  void cancelledMessageThatTheLostDiskHasResentShowsAsDelivered() {
+    long messageId = alice.send("ben", "sent again");
+    alice.getMessenger().cancelMessage(messageId);
+    MemoryStorage backup = alice.storage.copy();
+    clock.advanceSeconds(HOUR_SECONDS);
+    alice.getMessenger().resendMessage(messageId);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(ben.receiveTexts()).containsExactly("sent again");
+    exchangeAll(5 * 24);
+
+    restore(alice, backup);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.DELIVERED);
   }
 
   @Test
