@@ -398,7 +398,7 @@ public record Directory(
             roster.log().getInventory().leaves()),
         contacts.getBlockSerial(),
         // A date that is ahead would give the message to the members that are added after it.
-        clock.getEstimatedSeconds(),
+        clock.getConfirmedWallSeconds(),
         roster.group().isCatchingUp(),
         roster.listUntrustedSubjects(),
         null);
