@@ -19,6 +19,7 @@ Every call in `core` of a clock's getter was therefore read, with two questions:
 | A message's dates | Wall | Waited | [HI9](bugs/HI9.md) |
 | A one-time code's expiry | Wall | Stayed valid | [CK6](bugs/CK6.md) |
 | The order of a peer's sessions | The peer's | Waited | [CK5](bugs/CK5.md) |
+| A received message's expiry | Wall | Retired its address | [CK7](bugs/CK7.md) |
 | Sealing of receipts and zone updates | Wall | No carrier took them, and they held their space until that date | Removed and repeated |
 | A receipt's delay | Wall | Waited up to 3 days | Drawn again |
 | A vaccine's delay | Wall | Waited until a restart | Monotonic |
@@ -28,6 +29,7 @@ Every call in `core` of a clock's getter was therefore read, with two questions:
 
 ## Left as it is
 
+- Seed 2000000000375 ends with a member that keeps an outdated roster, after wrong dates and two restores of the creator. It passes without the wrong dates, and its cause is unknown.
 - An eviction for space values copies by the wall clock, as the promises say.
 - A trusted date that is over a day too *early* evicts others' copies whose expiry then seems implausible. Without that rule, copies that were admitted under a late date would hold their space until then. Their authors repeat them.
 - A finished message that was written under a late date keeps that date, so its retention starts only then. The owner can delete it.

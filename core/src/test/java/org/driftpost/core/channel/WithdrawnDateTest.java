@@ -198,6 +198,18 @@ class WithdrawnDateTest extends GroupFixture {
     assertThat(alice.receiveTexts()).isEqualTo(texts);
   }
 
+  @Test
+  void envelopeThatSeemedExpiredUnderALateDateOpensAfterTheCorrection() {
+    importChannel();
+    bob.getMessenger().send("alice", "text".getBytes(UTF_8), DAY_SECONDS, null);
+    List<byte[]> envelopes = bob.takeEnvelopes();
+    stepDate(2);
+    alice.carry(envelopes);
+    stepDate(-2);
+    alice.carry(envelopes);
+    assertThat(alice.receiveTexts()).containsExactly("text");
+  }
+
   private void stepDate(int dayCount) {
     alice.runDueTasks();
     clock.setWallMillis(clock.getWallMillis() + dayCount * 1000L * DAY_SECONDS);

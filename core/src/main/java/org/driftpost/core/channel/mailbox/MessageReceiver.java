@@ -106,6 +106,10 @@ record MessageReceiver(
     long conversationId = admission.conversationId();
     Directory.Kind kind = directory.getKind(conversationId);
     boolean isNew = !isKnown && isInTime(message);
+    if (!isKnown && !isNew && isExpiredByUnconfirmedDate(message)) {
+      // Its address must stay outstanding, in case the date is corrected.
+      return Outcome.DEFERRED;
+    }
     if (isNew) {
       boolean mayRepeat =
           opensWithKeyFromBackup
@@ -157,6 +161,13 @@ record MessageReceiver(
         message.attemptSeconds(),
         message.expirySeconds(),
         clock.getNowSeconds());
+  }
+
+  private boolean isExpiredByUnconfirmedDate(MessageHeader message) {
+    long deadlineSeconds =
+        InboxEntry.getDeadlineSeconds(message.attemptSeconds(), message.expirySeconds());
+    return clock.getConfirmedSeconds() < deadlineSeconds
+        && deadlineSeconds <= clock.getNowSeconds();
   }
 
   private boolean isInTime(MessageHeader message) {
