@@ -11,6 +11,9 @@ At a departure the contact moved to any office with an active Bind, also a stale
 
 **Cost.** A stolen office can also rebind the contacts that a colleague or another office has introduced. A waiver takes one notice and its receipt. A worker who leaves one office and stays at another is `departed` for a colleague at both, until the other office is heard. That can take a round trip.
 
-**Not fixed.** An office tells only those whom it has connected. If two former teammates move to different teams of the second office, neither learns of the other's replacement.
+**Second fix.** An office told only those whom it had connected, so former teammates in different teams of the second office learned nothing. A phone now reports the colleagues of its other offices. The office stores the report, and issues facts only once a device of the pair is retired.
+Telling the whole staff would cost 40,000 notices for each replacement. Introducing each reported pair at once needs no record, but costs two facts a pair, and misses a phone that is stolen before its own report has arrived.
+
+**Its cost.** One notice for each 28 colleagues, also to an office that has removed the worker. The office learns who knew whom at another. A modified phone that knows a colleague's device ID can get itself introduced at the next replacement. An office with 0.5.0 discards the report. Two workers who share no office are still not told.
 
 **Test.** `OfficeTransferTest`, of which 4 of 6 failed, and `TwoOfficeConvergenceTest`, of which 12 of 60 histories failed.

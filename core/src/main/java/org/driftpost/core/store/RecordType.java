@@ -62,7 +62,8 @@ public enum RecordType {
   DECISION_REPLICA(59),
 
   HOLDER_STATEMENT(60),
-  STAFF_HOLDER(61);
+  STAFF_HOLDER(61),
+  COLLEAGUE_REPORT(62);
 
   final int code;
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.StaffEntry;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Asha and Bina start as teammates at North, and get rows at South. */
 class OfficeTransferTest extends OfficeFixture {
@@ -109,22 +109,89 @@ class OfficeTransferTest extends OfficeFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "HI6: an office tells only the workers that it has connected",
-      withExceptions = AssertionError.class)
-  void secondOfficeRetiresAPhoneForAColleagueThatOnlyTheFirstHasIntroduced() {
-    removeBoth(north);
-    putRows(south, createRow("Asha", "Blue", ""), createRow("Bina", "Green", ""));
-    scanCard(asha, south, "asha");
-    scanCard(bina, south, "bina");
-    settle();
+  void secondOfficeReplacesAPhoneForAColleagueInAnotherTeam() {
+    moveToSeparateTeams();
 
+    south.restart();
     south.getMessenger().replaceContact("Bina");
+    TestEndpoint next = scanCard(createPhone(), south, "bina");
     settle();
-    sendToAll(asha, "text");
+    asha.send("Bina", "text");
+    next.send("Asha", "reply");
     settle();
 
     assertThat(describeInbox(bina)).isEmpty();
+    assertThat(describeInbox(next)).containsExactly("Asha: text");
+    assertThat(describeInbox(asha)).containsExactly("Bina: reply");
+  }
+
+  @Test
+  void secondOfficeReportsADepartureToAColleagueInAnotherTeam() {
+    moveToSeparateTeams();
+
+    removeRow(south, "bina");
+    settle();
+
+    assertThat(asha.getContact("Bina").problem()).isEqualTo(Contact.Problem.DEPARTED);
+  }
+
+  @Test
+  void colleaguesInSeparateTeamsStayConnectedIfBothPhonesAreReplaced() {
+    moveToSeparateTeams();
+
+    south.getMessenger().replaceContact("Asha");
+    south.getMessenger().replaceContact("Bina");
+    TestEndpoint nextAsha = scanCard(createPhone(), south, "asha");
+    TestEndpoint nextBina = scanCard(createPhone(), south, "bina");
+    settle();
+    nextAsha.send("Bina", "text");
+    settle();
+
+    assertThat(describeInbox(nextBina)).containsExactly("Asha: text");
+  }
+
+  @Test
+  void colleagueThatTransfersLaterLearnsOfAnEarlierReplacement() {
+    removeBoth(north);
+    addAtSouth(bina, "Bina", "Green");
+    south.getMessenger().replaceContact("Bina");
+    TestEndpoint next = scanCard(createPhone(), south, "bina");
+    settle();
+
+    addAtSouth(asha, "Asha", "Blue");
+    asha.send("Bina", "text");
+    settle();
+
+    assertThat(describeInbox(bina)).isEmpty();
+    assertThat(describeInbox(next)).containsExactly("Asha: text");
+  }
+
+  @Test
+  void contactDoesNotFollowTheCardThatItsPhoneHasUsedByMistake() {
+    removeBoth(north);
+    addAtSouth(asha, "Asha", "Blue");
+    addAtSouth(bina, "Chet", "Green");
+
+    south.getMessenger().replaceContact("Chet");
+    TestEndpoint chet = scanCard(createPhone(), south, "chet");
+    settle();
+    asha.send("Bina", "text");
+    settle();
+
+    assertThat(describeInbox(chet)).isEmpty();
+  }
+
+  private void moveToSeparateTeams() {
+    removeBoth(north);
+    addAtSouth(asha, "Asha", "Blue");
+    addAtSouth(bina, "Bina", "Green");
+  }
+
+  private void addAtSouth(TestEndpoint phone, String name, String team) {
+    StaffEntry row = createRow(name, team, "");
+    putRows(south, row);
+    scanCard(phone, south, row.id());
+    settle();
   }
 
   private void addBothAtSouth() {

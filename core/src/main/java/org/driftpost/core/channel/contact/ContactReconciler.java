@@ -30,6 +30,7 @@ record ContactReconciler(
     Recipients recipients,
     LostContacts lostContacts,
     OfficeFollower follower,
+    ColleagueReports colleagueReports,
     StaffReconciler staff,
     ChangedMembers changedMembers,
     DueNoticeCache dueNotices)
@@ -67,6 +68,7 @@ record ContactReconciler(
     lostDecisions.reconcileContact(contact);
     binder.decisions().reconcileContact(contact);
     follower.reconcileContact(contact);
+    colleagueReports.markOffices(contact);
     staff.reconcileContact(contact);
     for (PendingInvitation invitation : binder.listInvitations(contact)) {
       Device device = invitation.findDevice();

@@ -23,5 +23,8 @@ final class NoticeCodes {
 
   static final int RETURNED_PAGE = 26;
 
+  /** To an office: devices that another office has introduced to the sender. No ID follows. */
+  static final int COLLEAGUES = 27;
+
   private NoticeCodes() {}
 }

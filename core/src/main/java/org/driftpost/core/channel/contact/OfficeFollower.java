@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import org.driftpost.core.channel.api.StaffKeys;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -23,12 +24,28 @@ record OfficeFollower(
     }
     waivers.reconcileContact(contact);
     Fact offer = findOfficeOffer(contact);
-    if (offer != null) {
+    if (offer != null && isSameWorker(contact, origin, offer)) {
       commands.acceptIfConnectable(contact, offer);
       removeNameSuffix(contact, offer.getProfile().name());
     } else if (rules.offices().isRevoked(origin.getLog().issuerId())) {
       transferToOtherOffice(contact);
     }
+  }
+
+  /**
+   * An office that has never introduced the contact knows only its device, which may have used
+   * another worker's card by mistake. If the two offices' names differ, the owner decides.
+   */
+  private boolean isSameWorker(ContactRecord contact, Fact origin, Fact offer) {
+    long officeId = offer.getLog().issuerId();
+    return origin.getLog().issuerId() == officeId
+        || StaffKeys.getNameKey(origin.getProfile().name())
+            .equals(StaffKeys.getNameKey(offer.getProfile().name()))
+        || rules.facts().listMembers(contact.deviceId).stream()
+            .anyMatch(
+                member ->
+                    member.getLog().issuerId() == officeId
+                        && member.findFirstBind(contact.deviceId) != null);
   }
 
   /** Returns the contacts whose waivers can depend on the answers of {@code officeId}. */

@@ -33,6 +33,11 @@ final class StateNotices implements Traffic {
 
     boolean handlesCode(int code);
 
+    /** Returns the kind of the notices whose code it handles. */
+    default Item.Kind getItemKind() {
+      return Item.Kind.EXCLUSION;
+    }
+
     /** Stages the notice, and changes nothing before it has read all of {@code body}. */
     void applyNotice(Device device, byte[] body, Arrival arrival);
   }
@@ -162,7 +167,13 @@ final class StateNotices implements Traffic {
     return null;
   }
 
-  private static Item createItem(byte[] body) {
-    return Item.createNotice(body, Item.Kind.EXCLUSION);
+  private Item createItem(byte[] body) {
+    return Item.createNotice(
+        body,
+        sources.stream()
+            .filter(source -> source.handlesCode(body[0]))
+            .map(Source::getItemKind)
+            .findFirst()
+            .orElse(Item.Kind.EXCLUSION));
   }
 }
