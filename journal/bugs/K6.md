@@ -12,6 +12,6 @@
 
 **Failed attempt.** With the author's wall clock as the time of writing, 7 of about 800 simulator seeds showed a later member an earlier message, in those that I traced because the author's date was ahead. A time without the clock's jumps still failed 1 of 1,200. It is now the confirmed time, and an author's own Bind never counts.
 
-**Cost.** The confirmed time lags after a phone has been off, and a member that was added within that lag is neither sent the message nor listed. A creator whose clock is over 15 minutes behind, which a thief can arrange, lets a new member read the team's messages of that span that have not expired. A member that was added in the 15 minutes before the writing still misses the message. A `delivered` message becomes `sent` again when its author learns of the member.
+**Cost.** The confirmed time lags after a phone has been off, and a member that was added within that lag is only listed ([TT2](TT2.md)). A creator whose clock is over 15 minutes behind, which a thief can arrange, lets a new member read the team's messages of that span that have not expired. A member that was added in the 15 minutes before the writing still misses the message. A `delivered` message becomes `sent` again when its author learns of the member.
 
 **Test.** `OutdatedRosterBugTest.messageReachesAMemberThatItsAuthorHadNotHeardOf`, `MemberStateTest`.

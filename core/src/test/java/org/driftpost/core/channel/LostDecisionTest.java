@@ -79,6 +79,38 @@ class LostDecisionTest extends GroupFixture {
   }
 
   @Test
+  void blockStaysEndedAfterAnInvitationUnderAnotherName() {
+    alice.getMessenger().removeContact("ben");
+    connect(ben, "Ben Sherpa", alice, "alice-2");
+
+    restoreAlice();
+
+    assertThat(listBlockedNames()).isEmpty();
+  }
+
+  @Test
+  void outdatedReplicaRemovesNoMemberThatTheLostDiskHasAddedAgain() {
+    TestEndpoint dawa = addContact("dawa");
+    createGroup(false, "ben", "dawa");
+    MemoryStorage teamBackup = alice.storage.copy();
+    long benId = alice.getContact("ben").id();
+    alice.getMessenger().removeContact("ben");
+    exchangeAll(RECEIPT_HOURS);
+    alice.getMessenger().unblockContact(benId);
+    setMembers("ben", "dawa");
+    exchangeAll(RECEIPT_HOURS, cai);
+
+    clock.advanceSeconds(4 * DAY_SECONDS);
+    restore(alice, teamBackup);
+    exchangeAll(RECEIPT_HOURS, ben, dawa);
+    assertThat(listBlockedNames()).containsExactly("ben");
+    exchangeAll(2 * 24);
+
+    assertThat(listBlockedNames()).isEmpty();
+    assertThat(listMemberNames(dawa)).contains("ben");
+  }
+
+  @Test
   void unblockAfterTheRestoreOutlastsALateReplica() {
     long benId = alice.getContact("ben").id();
     alice.getMessenger().removeContact("ben");

@@ -181,6 +181,22 @@ class OfficeTransferTest extends OfficeFixture {
     assertThat(describeInbox(chet)).isEmpty();
   }
 
+  @Test
+  void otherOfficeDoesNotWaiveAReplacementThatADepartureFollows() {
+    TestEndpoint chet = hire("Chet", "", "asha");
+    settle();
+    addAtSouth(asha, "Asha", "Blue");
+    addAtSouth(chet, "Chet", "Blue");
+
+    north.getMessenger().replaceContact("Chet");
+    settle();
+    asha.send("Chet", "text");
+    removeRow(north, "chet");
+    settle();
+
+    assertThat(describeInbox(chet)).isEmpty();
+  }
+
   private void moveToSeparateTeams() {
     removeBoth(north);
     addAtSouth(asha, "Asha", "Blue");

@@ -25,6 +25,23 @@ class OutdatedRosterBugTest extends GroupFixture {
   }
 
   @Test
+  void memberThatPrecedesOnlyTheUnconfirmedDateIsListedAsMissed() {
+    createGroup(false, "ben");
+    clock.setWallMillis(clock.getWallMillis() + 8000L * HOUR_SECONDS);
+    setMembers("ben", "cai");
+    exchangeAll(2, ben);
+    acceptGroup(cai);
+    long messageId = ben.send("group", "hello");
+    exchangeAll(2 * RECEIPT_HOURS);
+    ben.restart();
+
+    ben.getMessenger().resendMessage(messageId);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(cai.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
   void authorsDateAheadGivesALaterMemberNoEarlierMessage() {
     createGroup(false, "ben");
     clock.setWallMillis(clock.getWallMillis() + 6000L * HOUR_SECONDS);

@@ -95,6 +95,33 @@ class TeamFreezeTest extends GroupFixture {
   }
 
   @Test
+  void reportStaysInForceAfterItsSenderRemovesTheCreator() {
+    cai.getMessenger().replaceContact("alice");
+    exchangeDawaForMallory();
+    cai.getMessenger().removeContact("alice");
+    exchangeAll(RECEIPT_HOURS);
+
+    sendToTeam(ben, "from ben");
+    sendToTeam(cai, "from cai");
+
+    assertThat(mallory.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void reportKeepsItsPositionAfterItsSenderRestoresAnEarlierBackup() {
+    MemoryStorage backup = cai.storage.copy();
+    cai.getMessenger().replaceContact("alice");
+    exchangeDawaForMallory();
+    restore(cai, backup);
+    exchangeAll(4 * 24);
+
+    sendToTeam(ben, "from ben");
+    sendToTeam(cai, "from cai");
+
+    assertThat(mallory.receiveTexts()).isEmpty();
+  }
+
+  @Test
   void removalThatAMemberHadBeforeTheReportStaysInForce() {
     setMembers("ben", "cai");
     exchangeAll(2, cai);

@@ -111,6 +111,22 @@ class WithdrawnDateTest extends GroupFixture {
     assertThat(alice.envelopes).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void laterMemberCannotOpenAListMessageThatWasSealedUnderALateDate(int dayCount) {
+    addContact("ben");
+    TestEndpoint cai = addContact("cai");
+    createGroup(true, "ben");
+    stepDate(dayCount);
+    alice.send("group", "text");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    stepDate(-dayCount);
+    setMembers("ben", "cai");
+    exchangeAll(dayCount * 24);
+    cai.fetch(envelopes);
+    assertThat(cai.receiveTexts()).isEmpty();
+  }
+
   @Test
   void receiptThatWasScheduledUnderALateDateLeavesInTime() {
     TestEndpoint ben = addContact("ben");

@@ -9,8 +9,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.device.Device;
+import org.driftpost.core.channel.device.Devices;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.fact.FactLog;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.protocol.Arrival;
 import org.driftpost.core.channel.protocol.Item;
@@ -21,7 +25,8 @@ import org.driftpost.core.store.RecordType;
 
 /**
  * Tells an office which devices another office has introduced to this phone, and stores those
- * reports at the office. It can then retire a device for workers that it has never connected.
+ * reports at the office. It can then retire a device for workers that it has never connected. A
+ * phone also reports a former teammate that release 0.5.0 has left unconnected.
  */
 final class ColleagueReports implements StateNotices.Source {
   private static final int VERSION = 1;
@@ -36,6 +41,7 @@ final class ColleagueReports implements StateNotices.Source {
 
   private final ChannelStore store;
   private final Changes changes;
+  private final Devices devices;
   private final DeviceRules rules;
 
   /** Neither map is iterated. */
@@ -43,7 +49,8 @@ final class ColleagueReports implements StateNotices.Source {
 
   private final LongObjectHashMap<long[]> senderIdsByDevice = new LongObjectHashMap<>(0);
 
-  ColleagueReports(ChannelStore store, Changes changes, DeviceRules rules) {
+  ColleagueReports(ChannelStore store, Changes changes, Devices devices, DeviceRules rules) {
+    this.devices = devices;
     this.store = store;
     this.changes = changes;
     this.rules = rules;
@@ -65,13 +72,18 @@ final class ColleagueReports implements StateNotices.Source {
         .toArray();
   }
 
+  boolean areLinked(long firstId, long secondId) {
+    return Arrays.stream(getReportedIds(firstId)).anyMatch(id -> id == secondId)
+        || Arrays.stream(getReportedIds(secondId)).anyMatch(id -> id == firstId);
+  }
+
   /** Marks the offices whose reports can depend on {@code contact}. */
   void markOffices(ContactRecord contact) {
     if (contact.staffEntry == null
         && contact.listDeviceIds().stream()
             .anyMatch(id -> !rules.facts().listMembers(id).isEmpty())) {
       List<Long> officeIds = listOfficeIds();
-      if (officeIds.size() > 1) {
+      if (officeIds.size() > 1 || hasUntimedSeparation(contact)) {
         officeIds.forEach(changes::markDevice);
       }
     }
@@ -79,10 +91,10 @@ final class ColleagueReports implements StateNotices.Source {
 
   @Override
   public void collectNotices(Device device, List<byte[]> bodies) {
-    List<Long> otherOfficeIds = rules.isOffice(device.getId()) ? listOfficeIds() : List.of();
-    if (otherOfficeIds.size() < 2) {
+    if (!rules.isOffice(device.getId())) {
       return;
     }
+    List<Long> otherOfficeIds = listOfficeIds();
     otherOfficeIds.removeIf(id -> id == device.getId());
     List<Long> deviceIds =
         rules.contacts().getAll().stream()
@@ -101,10 +113,12 @@ final class ColleagueReports implements StateNotices.Source {
 
   /** A contact that no office has introduced is private. */
   private boolean isReportable(ContactRecord contact, long officeId, List<Long> otherOfficeIds) {
-    if (!contact.isAccepted()
-        || contact.origin == null
-        || contact.origin.getLog().issuerId() == officeId) {
+    if (!contact.isAccepted() || contact.origin == null || contact.deviceId == 0) {
       return false;
+    }
+    if (contact.origin.getLog().issuerId() == officeId) {
+      Device device = devices.find(contact.deviceId);
+      return (device == null || !device.hasKeys()) && hasUntimedSeparation(contact);
     }
     List<Member> members = rules.facts().listMembers(contact.deviceId);
     return members.stream().anyMatch(member -> otherOfficeIds.contains(member.getLog().issuerId()))
@@ -112,6 +126,18 @@ final class ColleagueReports implements StateNotices.Source {
             .noneMatch(
                 member ->
                     member.getLog().issuerId() == officeId && member.isActiveOn(contact.deviceId));
+  }
+
+  /** Returns whether release 0.5.0 has removed either side from the team that introduced them. */
+  private boolean hasUntimedSeparation(ContactRecord contact) {
+    Fact origin = contact.origin;
+    if (origin == null || !origin.isSigned()) {
+      return false;
+    }
+    FactLog log = rules.facts().getLog(origin.getLog());
+    return Stream.of(rules.ownId(), contact.deviceId)
+        .flatMap(deviceId -> log.listMembers(deviceId).stream())
+        .anyMatch(member -> member.getHeads().stream().anyMatch(Fact::isUntimedRemove));
   }
 
   /** Includes the offices that are revoked or removed, since their introductions remain. */

@@ -320,8 +320,8 @@ record ContactBinder(
       invited.subjects.addAll(blocked.subjects);
       invited.blockIncarnation = blocked.blockIncarnation;
       blocked.subjects.clear();
-      decisions.append(Decision.Kind.UNBLOCK, blocked, blocked.deviceId);
     }
+    decisions.append(Decision.Kind.UNBLOCK, blocked, blocked.deviceId);
     contacts.save(blocked);
   }
 

@@ -241,6 +241,12 @@ public record ContactCommands(
   }
 
   void remove(ContactRecord contact) {
+    markRemoved(contact);
+    groupCommands.removeFromOwnGroups(contact);
+  }
+
+  /** As {@link #remove}, but leaves the own groups to the reconciler. */
+  void markRemoved(ContactRecord contact) {
     store.reserveSpaceForDeletion();
     if (contact.staffEntry != null) {
       // The facts of a departure retire the phone.
@@ -263,7 +269,6 @@ public record ContactCommands(
       binder.block(contact);
     }
     contacts.save(contact);
-    groupCommands.removeFromOwnGroups(contact);
   }
 
   public void unblockContact(long contactId) {

@@ -121,7 +121,7 @@ public final class ContactImporter {
 
   /** Returns the head of a message to the members with these indexes, in the order of addition. */
   public static GroupHead createHead(BitSet members) {
-    return new GroupHead(LogHead.PROVISIONAL, 0, 0, false, List.of(), members);
+    return new GroupHead(LogHead.PROVISIONAL, 0, 0, 0, false, List.of(), members);
   }
 
   public void addContact(ContactData data) {

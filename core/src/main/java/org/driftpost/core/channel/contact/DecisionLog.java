@@ -129,6 +129,19 @@ final class DecisionLog implements StateNotices.Source {
     return new ArrayList<>(pending);
   }
 
+  /** Returns whether an unblock that has yet to return may have ended the contact's block. */
+  boolean hasPendingBlock(ContactRecord contact) {
+    return pending.stream()
+        .anyMatch(each -> each.kind() == Decision.Kind.BLOCK && each.contactId() == contact.id);
+  }
+
+  void markPendingContacts() {
+    for (Decision decision : pending) {
+      changes.markContact(decision.contactId());
+      rules.contacts().listByDevice(decision.deviceId()).forEach(c -> changes.markContact(c.id));
+    }
+  }
+
   void markApplied(Decision decision) {
     pending.remove(decision);
     save();
@@ -165,10 +178,7 @@ final class DecisionLog implements StateNotices.Source {
                 || all.stream().anyMatch(decision::isSupersededBy));
     pending.clear();
     pending.addAll(unapplied);
-    for (Decision decision : pending) {
-      changes.markContact(decision.contactId());
-      rules.contacts().listByDevice(decision.deviceId()).forEach(c -> changes.markContact(c.id));
-    }
+    markPendingContacts();
     selectReplicas();
     save();
   }

@@ -11,6 +11,7 @@ import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.time.NodeClock;
 
 /**
  * Waives a colleague's departure from one office while another office has that device on its staff.
@@ -19,6 +20,7 @@ import org.driftpost.core.channel.state.ChannelStore;
  */
 record DepartureWaivers(
     ChannelStore store,
+    NodeClock clock,
     FactStore facts,
     Devices devices,
     PeerLogStore peers,
@@ -31,7 +33,10 @@ record DepartureWaivers(
     for (long deviceId : rules.facts().listRelatedDevices(contact.deviceId)) {
       for (Fact retire : rules.facts().listRetirements(deviceId)) {
         Long waiverId = Binding.getWaiverId(retire);
-        if (!rules.isDeparture(retire) || !isOnOtherStaff(retire)) {
+        // A Retire with a time reports a replaced device, which a later departure does not clear.
+        if (retire.getEndSeconds() != 0
+            || !rules.isDeparture(retire)
+            || !isOnOtherStaff(contact, retire)) {
           dismissedIds.remove(waiverId);
         } else if (!dismissedIds.contains(waiverId)) {
           dismissedIds.add(waiverId);
@@ -46,7 +51,7 @@ record DepartureWaivers(
     }
   }
 
-  private boolean isOnOtherStaff(Fact departure) {
+  private boolean isOnOtherStaff(ContactRecord contact, Fact departure) {
     Set<Long> officeIds = new TreeSet<>();
     for (Member member : rules.facts().listMembers(departure.getDeviceId())) {
       if (member.isActiveOn(departure.getDeviceId())) {
@@ -59,9 +64,23 @@ record DepartureWaivers(
     boolean isOnStaff = false;
     for (long officeId : officeIds) {
       Device office = rules.isOffice(officeId) ? devices.find(officeId) : null;
-      isOnStaff |= office != null && probeOffice(office, departure);
+      isOnStaff |=
+          office != null
+              && (probeOffice(office, departure)
+                  || isWaivedUntilSilence(contact, office, departure));
     }
     return isOnStaff;
+  }
+
+  /**
+   * Release 0.5.0 let the contact's own office decide. An upgrade must not cut off such a contact
+   * for a round trip, so that release's departure takes effect only once the probe has timed out.
+   */
+  private boolean isWaivedUntilSilence(ContactRecord contact, Device office, Fact departure) {
+    return contact.origin != null
+        && contact.origin.getLog().issuerId() == office.getId()
+        && rules.facts().getMember(departure).getHeads().stream().anyMatch(Fact::isUntimedRemove)
+        && !office.isSilent(clock.getEstimatedSeconds());
   }
 
   /**

@@ -399,6 +399,7 @@ public record Directory(
         contacts.getBlockSerial(),
         // A date that is ahead would give the message to the members that are added after it.
         clock.getConfirmedWallSeconds(),
+        clock.getWallSeconds(),
         roster.group().isCatchingUp(),
         roster.listUntrustedSubjects(),
         null);

@@ -34,7 +34,8 @@ record GroupReconciler(
     DeviceRules rules,
     GroupSigner signer,
     MemberContacts memberContacts,
-    OfficeState office) {
+    OfficeState office,
+    DecisionLog decisions) {
   /** Leaves 64 members a Retire and a Remove each, within a team's 1,024 facts. */
   static final int MAX_TEAM_FACTS_FOR_BIND = 896;
 
@@ -130,6 +131,7 @@ record GroupReconciler(
       // Without any answer, signing the members anew would conflict with a lost disk's facts.
       group.catchUpSeconds = 0;
       groups.save(group);
+      decisions.markPendingContacts();
     }
   }
 
@@ -155,6 +157,9 @@ record GroupReconciler(
     for (Member member : selector.apply(roster.log())) {
       ContactRecord contact =
           group.isManaged ? contacts.findBySubject(member.getSubject()) : findContact(member);
+      if (contact != null && group.isCatchingUp() && decisions.hasPendingBlock(contact)) {
+        continue;
+      }
       if (isInCharge && member.isPresent() && isDropped(group, member, contact)) {
         issuer.remove(member.getSubject());
         continue;

@@ -13,6 +13,7 @@ record LostDecisions(
     ChannelStore store,
     Identity identity,
     ContactStore contacts,
+    GroupStore groups,
     DeviceRules rules,
     ContactBinder binder,
     ContactCommands commands,
@@ -22,9 +23,16 @@ record LostDecisions(
       if (appliesTo(decision, contact)) {
         store.requireSpace(0);
         apply(decision, contact);
-        decisions.markApplied(decision);
+        if (decision.kind() != Decision.Kind.BLOCK || !hasCatchingUpGroup()) {
+          decisions.markApplied(decision);
+        }
       }
     }
+  }
+
+  /** A block stays pending for so long, which defers the Remove facts that nothing could undo. */
+  private boolean hasCatchingUpGroup() {
+    return groups.listBySourceOrCreator(rules.ownId()).stream().anyMatch(GroupRecord::isCatchingUp);
   }
 
   /** Facts can give a device that the backup lacks a contact with another ID, at any time. */
@@ -55,6 +63,9 @@ record LostDecisions(
         if (rules.isBlockInForce(contact)
             && contact.blockIncarnation == identity.getIncarnation()) {
           commands.unblock(contact);
+          // The lost disk's additions may follow its block, so they stay in force.
+          contact.blockIncarnation = 0;
+          contacts.save(contact);
         }
       }
       default -> {}
@@ -68,7 +79,7 @@ record LostDecisions(
     if (contact.deviceId == 0 && contact.claimantId == 0) {
       contact.deviceId = deviceId;
     }
-    commands.remove(contact);
+    commands.markRemoved(contact);
   }
 
   /**

@@ -26,5 +26,8 @@ final class NoticeCodes {
   /** To an office: devices that another office has introduced to the sender. No ID follows. */
   static final int COLLEAGUES = 27;
 
+  /** A {@link #FREEZE} of an earlier incarnation of the recipient. */
+  static final int RETURNED_FREEZE = 28;
+
   private NoticeCodes() {}
 }

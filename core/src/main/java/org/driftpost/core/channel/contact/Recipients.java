@@ -104,9 +104,12 @@ final class Recipients {
             && !(wasUntrusted && !roster.isTrusted(deviceId))
             && (bind == null || !rules.isBlocked(bind));
     if (!wasPresent(roster, head, member)) {
-      Fact addition = isPresent ? findAdditionBefore(head, member) : null;
+      Fact addition = isPresent ? findAdditionBefore(head, head.seconds(), member) : null;
       if (addition == null) {
-        return null;
+        // The confirmed time lags after a power-off. The author then decides, by a resend.
+        return isPresent && findAdditionBefore(head, head.wallSeconds(), member) != null
+            ? Standing.MISSED
+            : null;
       }
       return head.importedMembers() == null
               && roster.isTrusted(deviceId)
@@ -146,17 +149,17 @@ final class Recipients {
   }
 
   /**
-   * Returns the latest Bind that the author lacked although it precedes the writing, or null. Only
-   * the two clocks can order them, so the margin is the most by which nodes let those differ.
+   * Returns the latest Bind that the author lacked although it precedes {@code seconds}, or null.
+   * Only the two clocks can order them, so the margin is the most by which nodes let those differ.
    */
-  private static @Nullable Fact findAdditionBefore(GroupHead head, Member member) {
+  private static @Nullable Fact findAdditionBefore(GroupHead head, long seconds, Member member) {
     List<Fact> additions =
         member.select(
             fact ->
                 fact.getKind() == Fact.Kind.BIND
                     && !fact.isLocal()
                     && fact.getPosition() > head.log().position()
-                    && fact.getProfile().seconds() + ZoneState.MAX_LEAD_SECONDS <= head.seconds());
+                    && fact.getProfile().seconds() + ZoneState.MAX_LEAD_SECONDS <= seconds);
     return additions.isEmpty() ? null : additions.get(additions.size() - 1);
   }
 

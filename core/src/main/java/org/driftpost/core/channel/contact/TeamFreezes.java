@@ -33,6 +33,9 @@ final class TeamFreezes implements StateNotices.Source {
 
   private static final int MAX_UNKNOWN_SENDER_COUNT = 64;
 
+  /** The key of a lost disk's own report. No member has this ID, so that report has no effect. */
+  private static final long LOST_SENDER_ID = 0;
+
   private final ChannelStore store;
   private final Identity identity;
   private final NodeClock clock;
@@ -90,6 +93,7 @@ final class TeamFreezes implements StateNotices.Source {
       store.requireSpace(0);
       // The owner's answer to a report also covers the copies that other members have passed on.
       decline(freeze, own.originId());
+      freeze.reportsBySender.remove(LOST_SENDER_ID);
       put(freeze, own.withState(State.WITHDRAWN, version));
     } else if (originId != 0
         && (own == null || own.state() == State.WITHDRAWN)
@@ -102,6 +106,29 @@ final class TeamFreezes implements StateNotices.Source {
           freeze,
           new Report(
               rules.ownId(), version, State.ACTIVE, originId, position, clock.getWallSeconds()));
+    }
+    applyLostPosition(freeze);
+  }
+
+  /** Moves the own report back to the position of the lost disk's report that it repeats. */
+  private void applyLostPosition(TeamFreeze freeze) {
+    Report own = freeze.reportsBySender.get(rules.ownId());
+    Report lost = freeze.reportsBySender.get(LOST_SENDER_ID);
+    if (own != null
+        && lost != null
+        && own.state() == State.ACTIVE
+        && lost.state() == State.ACTIVE
+        && lost.position() < own.position()) {
+      store.requireSpace(0);
+      put(
+          freeze,
+          new Report(
+              rules.ownId(),
+              Math.max(own.version(), getFirstVersion()) + 1,
+              State.ACTIVE,
+              own.originId(),
+              lost.position(),
+              lost.seconds()));
     }
   }
 
@@ -170,14 +197,19 @@ final class TeamFreezes implements StateNotices.Source {
       Report own = freeze.reportsBySender.get(rules.ownId());
       GroupRecord group = own == null ? null : groups.find(freeze.logId);
       if (own != null && group != null && isRecipient(Roster.of(group, rules), device.getId())) {
-        bodies.add(
-            Fields.encode(
-                output -> {
-                  output.put((byte) NoticeCodes.FREEZE).putLong(freeze.logId.id());
-                  own.encode(output.putLong(freeze.logId.issuerId()));
-                }));
+        bodies.add(encodeNotice(NoticeCodes.FREEZE, freeze.logId, own));
+      }
+      Report stated = freeze.reportsBySender.get(device.getId());
+      if (stated != null && stated.state() == State.ACTIVE && device.getPeerIncarnation() != 0) {
+        bodies.add(encodeNotice(NoticeCodes.RETURNED_FREEZE, freeze.logId, stated));
       }
     }
+  }
+
+  private static byte[] encodeNotice(int code, LogId logId, Report report) {
+    return Fields.encode(
+        output ->
+            report.encode(output.put((byte) code).putLong(logId.id()).putLong(logId.issuerId())));
   }
 
   private static boolean isRecipient(Roster roster, long deviceId) {
@@ -188,7 +220,7 @@ final class TeamFreezes implements StateNotices.Source {
 
   @Override
   public boolean handlesCode(int code) {
-    return code == NoticeCodes.FREEZE;
+    return code == NoticeCodes.FREEZE || code == NoticeCodes.RETURNED_FREEZE;
   }
 
   @Override
@@ -198,7 +230,16 @@ final class TeamFreezes implements StateNotices.Source {
     TeamFreeze freeze = getFreeze(new LogId(input.getLong(), id));
     Report stated = Report.decode(device.getId(), input);
     Report previous = freeze.reportsBySender.get(device.getId());
-    if (previous == null ? canAdd(freeze, device.getId()) : previous.version() < stated.version()) {
+    if (body[0] == NoticeCodes.RETURNED_FREEZE) {
+      applyReturnedReport(freeze, stated);
+    } else if (previous == null
+        ? canAdd(freeze, device.getId())
+        : previous.version() < stated.version()) {
+      long position =
+          Math.max(stated.position(), findLastPositionBefore(freeze.logId, stated.seconds()));
+      if (previous != null && isRepetition(previous, stated)) {
+        position = Math.min(position, previous.position());
+      }
       put(
           freeze,
           new Report(
@@ -206,8 +247,33 @@ final class TeamFreezes implements StateNotices.Source {
               stated.version(),
               stated.state(),
               stated.originId(),
-              Math.max(stated.position(), findLastPositionBefore(freeze.logId, stated.seconds())),
+              position,
               stated.seconds()));
+    }
+  }
+
+  /** A restored member that reports again counts the thief's facts as earlier ones. */
+  private static boolean isRepetition(Report previous, Report next) {
+    return previous.state() == State.ACTIVE
+        && Position.getIncarnation(previous.version()) != Position.getIncarnation(next.version());
+  }
+
+  /** Stores the lowest position that a member has returned, for {@link #reconcileGroup}. */
+  private void applyReturnedReport(TeamFreeze freeze, Report returned) {
+    Report known = freeze.reportsBySender.get(LOST_SENDER_ID);
+    Report own = freeze.reportsBySender.get(rules.ownId());
+    if (canAdd(freeze, returned.senderId())
+        && (own == null || own.state() == State.ACTIVE || own.version() < returned.version())
+        && (known == null || returned.position() < known.position())) {
+      put(
+          freeze,
+          new Report(
+              LOST_SENDER_ID,
+              returned.version(),
+              State.ACTIVE,
+              returned.originId(),
+              returned.position(),
+              returned.seconds()));
     }
   }
 

@@ -78,6 +78,13 @@ public final class SendChain {
     return !counts.isEmpty();
   }
 
+  /** Returns the latest epoch with a used address, or the chain's first one if that is later. */
+  public int getLastUsedEpoch() {
+    return counts.keySet().stream()
+        .mapToInt(AddressSpace::getEpoch)
+        .reduce(keys.getFirstEpoch(), Math::max);
+  }
+
   /** Returns the addresses used in {@code epoch}, in all zones. */
   public int getEpochCount(int epoch) {
     return counts.keySet().stream()

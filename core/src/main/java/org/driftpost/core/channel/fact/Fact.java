@@ -254,6 +254,11 @@ public final class Fact {
     return kind == Kind.RETIRE || kind == Kind.SUSPEND;
   }
 
+  /** In an office's log other than a list, only release 0.5.0 has issued such a fact. */
+  public boolean isUntimedRemove() {
+    return kind == Kind.REMOVE && endSeconds == 0;
+  }
+
   public boolean hasParent(Fact other) {
     return org.bouncycastle.util.Arrays.contains(parents, other.hash);
   }

@@ -159,11 +159,14 @@ public record ListPublisher(
     return pending;
   }
 
-  /** After a correction of the clock, no member would open an envelope of a later epoch. */
+  /**
+   * After a correction of the clock, no member would open an envelope of a later epoch. One that
+   * has left would later open with the key that a new member gets.
+   */
   private void dropWithdrawnDates(OwnedList list) {
     int epoch = Epochs.getEpoch(clock.getNowSeconds());
     ListKey key = list.getKey();
-    if (key != null && key.chain().keys.getFirstEpoch() > epoch) {
+    if (key != null && key.chain().getLastUsedEpoch() > epoch) {
       dropKey(list, list.listHolders());
     }
     list.listEnvelopes().stream()
