@@ -87,7 +87,7 @@ class EnrolledPhoneTest(DaemonTestCase):
 
         encounter = ExtensionPeer(self.open_link())
         worker_key = self.code.derive_worker_key()
-        offer = struct.pack(">6i", *self.code.home, 2, 1, len(update.data), sum(update.revoked_numbers))
+        offer = struct.pack(">5iI", *self.code.home, 2, 1, len(update.data), sum(update.revoked_numbers) % 2**32)
         sending_key = derive_transfer_key(worker_key, encounter, True)
         encounter.send_record(TRANSFER, b"\4", encrypt_siv(sending_key, b"\4", offer))
         self.assertEqual(encounter.receive_record(TRANSFER)[0], 4)

@@ -1,6 +1,5 @@
 package org.driftpost.android.node;
 
-import org.driftpost.host.storage.StoreSnapshot;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,6 +23,7 @@ import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.KeyWrapper;
 import org.driftpost.host.storage.PassphraseCipher;
+import org.driftpost.host.storage.StoreSnapshot;
 import org.driftpost.host.storage.StoredNode;
 import org.jspecify.annotations.Nullable;
 

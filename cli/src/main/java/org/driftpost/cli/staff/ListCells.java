@@ -14,7 +14,10 @@ final class ListCells {
   static final Pattern SEPARATOR = Pattern.compile("[;\\u061b\\uff1b\\u037e|\\v]");
 
   private static final Pattern COMMA = Pattern.compile("[,\\u060c\\uff0c\\u3001]");
-  private static final Pattern SPACED_COMMA = Pattern.compile(COMMA.pattern() + "\\h");
+
+  /** As in prose or in a number. Any other comma is more likely a separator. */
+  private static final Pattern NAME_COMMA =
+      Pattern.compile("[,\\u060c]\\h|\\d,\\d|[\\uff0c\\u3001]");
 
   /** The keys of the names that some cell delimits without a comma. */
   private final Set<String> delimitedKeys = new HashSet<>();
@@ -39,10 +42,10 @@ final class ListCells {
       boolean isSplit =
           isDelimited(name)
               ? knownCount == parts.size()
-              : knownCount > 0 || !SPACED_COMMA.matcher(name).find();
+              : knownCount > 0 || !(hasSeparator || NAME_COMMA.matcher(name).find());
       if (isSplit) {
         names.addAll(parts);
-      } else if (hasSeparator) {
+      } else if (isDelimited(name)) {
         names.add(name);
       } else {
         return null;

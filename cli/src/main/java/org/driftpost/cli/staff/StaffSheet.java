@@ -57,7 +57,7 @@ final class StaffSheet {
   /** As a team's name, it would connect everyone who has no team. "Na" and "Nan" are names. */
   private static final Pattern NO_VALUE =
       Pattern.compile(
-          "\\p{Pd}+|NA|na|NAN|NaN|nan|<NA>|(?iu:n[/.][ad]\\.?|k\\. ?a\\.|none|null|nil|ningun[oa]"
+          "\\p{Pd}+|NA|na|NAN|NaN|nan|<NA>|nil|(?iu:n/[ad]|none|null|ningun[oa]"
               + "|nenhuma?|aucune?|keine?|nessun[oa]|нет|छैन)");
 
   /** Excel's errors are upper case in every language. LibreOffice's have a word and a number. */
@@ -155,7 +155,6 @@ final class StaffSheet {
   /** Returns the rows, with the spelling of {@code stored} for each ID, village, team and list. */
   List<Row> listRows(Collection<StaffEntry> stored) {
     Map<String, String> ids = findSpellings(stored, e -> List.of(e.id()), StaffKeys::getIdKey);
-    ids.replaceAll((typed, storedId) -> ZERO_FRACTION.matcher(storedId).replaceFirst(""));
     Map<String, String> villages =
         findSpellings(stored, e -> List.of(e.village()), StaffKeys::getNameKey);
     Map<String, String> teams =

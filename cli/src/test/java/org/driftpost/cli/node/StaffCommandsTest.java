@@ -3,6 +3,7 @@ package org.driftpost.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,11 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.driftpost.daemon.api.NodeClient;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.SecretSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -289,7 +295,7 @@ class StaffCommandsTest {
     String sheet =
         HEADER
             + "1,A,Ridge,,,\"All;Water, sanitation\"\n2,B,Ridge,,,\"All\nNurses\"\n"
-            + "3,C,Ridge,,,All；Nurses؛n/a\n4,D,Ridge,,,\"Water, irrigation\"\n"
+            + "3,C,Ridge,,,All；Nurses؛n/a\n4,D,Ridge,,,\"Water, irrigation;\"\n"
             + "5,E,Ridge,,,\"All, Nurses\"\n";
 
     assertThat(sync(sheet)).contains("Lists: 4.");
@@ -301,6 +307,32 @@ class StaffCommandsTest {
         "staff",
         "sync",
         writeSheet(HEADER + "6,F,Ridge,,,\"Salt, pepper\"\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Wards 1,2", "Health, Water", "Health,Water"})
+  void commaThatMaySeparateUnknownListsIsRefused(String cell) throws IOException {
+    String sheet = HEADER + "1,A,Ridge,,,All;Nurses\n2,B,Ridge,,,\"" + cell + "\"\n";
+
+    office.checkFailure(1, "one or several", "staff", "sync", writeSheet(sheet));
+  }
+
+  @Test
+  void storedIdWithAFractionStaysTheSameWorker() throws IOException {
+    ObjectNode request = Json.createObject();
+    request
+        .putArray("rows")
+        .addObject()
+        .put("id", "17.0")
+        .put("name", "A")
+        .put("village", "Ridge")
+        .put("team", "Nil");
+    try (NodeClient client =
+        new NodeClient(DataDirectory.find(office.directory()), SecretSource.NONE)) {
+      client.execute(Route.PUT_STAFF, request);
+    }
+
+    assertThat(sync(HEADER + "17.0,A,Ridge,Nil\n")).contains("0 added, 0 changed, 0 removed");
   }
 
   @ParameterizedTest

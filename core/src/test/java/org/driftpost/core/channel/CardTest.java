@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone that first scans a used, a void or a neighbour's card. */
 class CardTest extends OfficeFixture {
@@ -86,6 +87,21 @@ class CardTest extends OfficeFixture {
     exchangeAll(4 * SETTLE_HOURS);
 
     assertEachIsItself(asha, bina);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/TA8.md", withExceptions = AssertionError.class)
+  void ownCardWorksAgainAfterANeighboursHasReplacedIt() {
+    putRows(north, createRow("Asha", "Red", ""), createRow("Bina", "Blue", ""));
+    String ownCard = getWorker(north, "bina").card();
+    TestEndpoint bina = scanCard(createPhone(), north, "bina");
+    north.fetch(bina.takeEnvelopes());
+
+    scanCard(bina, north, "asha");
+    bina.getMessenger().acceptInvitation("", ownCard);
+    exchangeAll(4 * SETTLE_HOURS);
+
+    assertThat(describeContacts(bina)).contains("North");
   }
 
   @ParameterizedTest

@@ -71,7 +71,13 @@ class StaffIdTest extends OfficeFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"Team १, team 1, true", "علي, علی, true", "L’Eau, l'eau, true", "10, 100, false"})
+  @CsvSource({
+    "Team १, team 1, true",
+    "علي, علی, true",
+    "L’Eau, l'eau, true",
+    "10, 100, false",
+    "Kır, Kir, false"
+  })
   void keysFoldKeyboardVariants(String first, String second, boolean isEqual) {
     assertThat(StaffKeys.getIdKey(first).equals(StaffKeys.getIdKey(second))).isEqualTo(isEqual);
   }

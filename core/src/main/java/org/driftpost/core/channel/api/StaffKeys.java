@@ -24,8 +24,7 @@ public final class StaffKeys {
         .toLowerCase(Locale.ROOT)
         .codePoints()
         .forEach(codePoint -> folded.appendCodePoint(foldVariant(codePoint)));
-    // In upper case, most IDs are their own key.
-    String key = folded.toString().toUpperCase(Locale.ROOT);
+    String key = folded.toString();
     return key.length() > 1 && key.endsWith(".") ? key.substring(0, key.length() - 1) : key;
   }
 
@@ -37,6 +36,10 @@ public final class StaffKeys {
   }
 
   private static int foldVariant(int codePoint) {
+    if (codePoint >= 'a' && codePoint <= 'z') {
+      // In upper case, most IDs are their own key. Other letters would merge, as the Turkish i's.
+      return Character.toUpperCase(codePoint);
+    }
     if (Character.isDigit(codePoint)) {
       return '0' + Character.digit(codePoint, 10);
     }

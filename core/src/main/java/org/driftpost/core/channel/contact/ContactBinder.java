@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.channel.api.StaffKeys;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.Invitations;
@@ -189,7 +190,10 @@ record ContactBinder(
       return;
     }
     for (ContactRecord departed : contacts.listRows(entry.id())) {
-      if (departed.isBlocked()) {
+      // A program may have given two people IDs that differ only in spelling.
+      if (departed.isBlocked()
+          && StaffKeys.getNameKey(Objects.requireNonNull(departed.staffEntry).name())
+              .equals(StaffKeys.getNameKey(entry.name()))) {
         invitations.requireHandshake();
         long subject = departed.getSubject();
         merge(departed, worker);

@@ -537,7 +537,10 @@ public record ContactCommands(
       if (hasMessages.test(contact.id)) {
         continue;
       }
-      if (contact.blockSerial == 0 && !groupCommands.isGroup(contact)) {
+      // Without the row, its ID would find another worker who has a spelling of it.
+      boolean reservesId =
+          contact.staffEntry != null && contacts.listRows(contact.staffEntry.id()).size() > 1;
+      if (contact.blockSerial == 0 && !reservesId && !groupCommands.isGroup(contact)) {
         contacts.delete(contact);
       } else if (changes.getRevision(contact.id) != 0) {
         changes.markConversationRemoved(contact.id);

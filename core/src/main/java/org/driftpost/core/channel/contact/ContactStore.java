@@ -102,15 +102,15 @@ final class ContactStore {
   }
 
   /**
-   * Also finds a departed worker. Of several {@link #listRows}, it prefers a present one and then
-   * the exact spelling, so that two workers whom an earlier release told apart stay apart.
+   * Also finds a departed worker. Of several {@link #listRows}, it prefers the exact spelling, so
+   * that two workers whom an earlier release told apart stay apart.
    */
   @Nullable ContactRecord findRow(String staffId) {
     List<ContactRecord> rows = listRows(staffId);
     return rows.stream()
         .max(
-            Comparator.comparing(ContactRecord::isAccepted)
-                .thenComparing(row -> hasId(row, staffId))
+            Comparator.comparing((ContactRecord row) -> hasId(row, staffId))
+                .thenComparing(ContactRecord::isAccepted)
                 .thenComparing(ContactRecord::hasDevices))
         .orElse(null);
   }

@@ -192,15 +192,17 @@ public final class ChannelStore {
     keepStagedChanges();
     try {
       return command.get();
-    } catch (RefusedException | MalformedDataException refusal) {
-      long keptCount = records.getCommitCount() == keptCommitCount ? keptChangeCount : 0;
-      if (records.getProtectedChangeCount() > keptCount) {
-        records.abort(refusal);
-      }
-      throw refusal;
     } catch (RuntimeException | Error e) {
-      records.abort(e);
+      abortUnlessCleanRefusal(e);
       throw e;
+    }
+  }
+
+  private void abortUnlessCleanRefusal(Throwable failure) {
+    long keptCount = records.getCommitCount() == keptCommitCount ? keptChangeCount : 0;
+    if (!(failure instanceof RefusedException || failure instanceof MalformedDataException)
+        || records.getProtectedChangeCount() > keptCount) {
+      records.abort(failure);
     }
   }
 
