@@ -1,8 +1,9 @@
-# RP1: the replay logged deliveries after their encounter
+# A worker that reported a stopped peer was charged with the failure
 
-- **Found by:** an independent test of the replay, by a model.
-- **Symptom:** With skewed clocks, a delivery lay up to 90 s after the encounter, and the check accepted one up to twice the skew after its expiry.
-- **Cause:** The simulated app waited for each message's creation time, although `receive` holds only messages that are over 15 minutes ahead. The check ignored P3's margin.
-- **Fix:** The app waits only for a held message. The check excuses only the skew beyond the margin, which is none for `--hardware android`.
-- **Cost:** None.
-- **Test:** `ReplayOptionsTest.skewedClocksMoveNoDeliveryOutOfItsEncounter`, `ResultCollectorTest.clockSkewExcusesOnlyWhatExceedsTheExpiryMargin`
+- **Found by:** the tester of the operator's tools, from the code.
+- **Symptom:** a healthy worker could be excluded after it had reported three paused or cut-off peers.
+- **Cause:** a report of a lost peer counts against both workers, as is right for a broken link. The coordinator acted on the report at once, before its own request to the stopped peer had timed out.
+- **Fix:** it reads the reports only when every worker has answered. A stopped peer fails that round first, and is the only suspect.
+- **Rejected:** refunding the other suspect at an exclusion. If the reporter is the one that is cut off, it would then get each of its peers excluded in turn.
+- **Cost:** a reported failure can wait up to `--worker-timeout` for a silent worker.
+- **Test:** `CoordinatorTest.workerThatReportsAStoppedPeerIsNotSuspected`

@@ -1,8 +1,8 @@
-# RP2: the replay's documented heap was too small for a busy scenario
+# The progress of a replay ran ahead of its work
 
-- **Found by:** an independent test of the replay, by a model.
-- **Symptom:** 3,600 phones, of which most move daily, ran out of a heap of 20 GB; the document said 4 MB a phone.
-- **Cause:** The heap follows the copies that phones hold, and the figure was measured on `highlands` alone.
-- **Fix:** docs/replay.md states the load for which the figure holds. The memory use itself is unchanged.
-- **Cost:** None.
-- **Test:** None: it corrects a document.
+- **Found by:** the measurement of 0.5.0 at full size, whose last tenth took over twice as long as the others.
+- **Cause:** the figure was the time of the latest finished encounter. Nodes that wait for no other run ahead of the rest, by up to the scheduler's window of 524,288 tasks.
+- **Fix:** `ProgressMeter` gives the scenario time before which as many tasks were submitted as have now finished.
+- **Limit:** tasks count alike, although an encounter costs more once the stores have filled.
+- **Cost:** one sample for each simulated minute in the window.
+- **Test:** `ProgressMeterTest`

@@ -94,6 +94,8 @@ public final class ReplayCommand implements Callable<Integer> {
               + " (default: ${DEFAULT-VALUE}).")
   private int periodHours = RunSettings.DEFAULT_PERIOD_HOURS;
 
+  private record Outcome(String summary, boolean hasViolations) {}
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
@@ -101,11 +103,9 @@ public final class ReplayCommand implements Callable<Integer> {
     Scenario scenario = loadScenario(scenarioDirectory, "scenario");
     RunSettings settings = createSettings(scenario, seed);
     Map<String, Object> fields = createReportFields(overrides, settings);
-    ScenarioAnalysis analysis = new ScenarioAnalysis(scenario);
-    ReplayResult result = runReplay(scenario, settings, fields);
-    String summary = ReportWriter.write(analysis, result, fields, outputDirectory);
-    spec.commandLine().getOut().println(summary.stripTrailing());
-    return result.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    Outcome outcome = runReplay(scenario, settings, fields);
+    spec.commandLine().getOut().println(outcome.summary().stripTrailing());
+    return outcome.hasViolations() ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 
   private Scenario loadScenario(Path directory, String scaledName) throws IOException {
@@ -142,9 +142,10 @@ public final class ReplayCommand implements Callable<Integer> {
     return new AdversaryReplay.Input(scenario, createSettings(scenario, seed + 1));
   }
 
-  private ReplayResult runReplay(
+  private Outcome runReplay(
       Scenario scenario, RunSettings settings, Map<String, Object> reportFields)
       throws IOException, InterruptedException {
+    ScenarioAnalysis analysis = new ScenarioAnalysis(scenario);
     try (ProgressDisplay progress =
             new ProgressDisplay(
                 spec.commandLine().getErr(), scenario.getSettings().durationSeconds());
@@ -156,7 +157,8 @@ public final class ReplayCommand implements Callable<Integer> {
           if (part.stopSeconds() < scenario.getSettings().durationSeconds()) {
             reportFields.put("stopped_at_s", part.stopSeconds());
           }
-          return replay.run(scenario, settings, EncounterHook.NONE, part);
+          ReplayResult result = replay.run(scenario, settings, EncounterHook.NONE, part);
+          return writeReport(analysis, result, reportFields);
         }
         AdversaryReplay.Options options = adversary.createOptions();
         AdversaryReplay.Input input = new AdversaryReplay.Input(scenario, settings);
@@ -164,14 +166,26 @@ public final class ReplayCommand implements Callable<Integer> {
             AdversaryReplay.run(replay, input, loadFittingInput(), options);
         reportFields.put("adversary_keys", options.keys().name().toLowerCase(Locale.ROOT));
         reportFields.put("privacy", measured.privacy());
-        return measured.result();
+        return writeReport(analysis, measured.result(), reportFields);
       }
       Coordinator coordinator =
           workers.prepareWorkers(localWorkers, resources, outputDirectory.resolve("workers"));
-      Coordinator.DistributedResult outcome = coordinator.run(scenario, settings, progress);
-      reportFields.put("distribution", outcome.figures());
-      return outcome.result();
+      return coordinator.run(
+          scenario,
+          settings,
+          progress,
+          (result, figures) -> {
+            reportFields.put("distribution", figures);
+            return writeReport(analysis, result, reportFields);
+          });
     }
+  }
+
+  private Outcome writeReport(
+      ScenarioAnalysis analysis, ReplayResult result, Map<String, Object> reportFields)
+      throws IOException {
+    String summary = ReportWriter.write(analysis, result, reportFields, outputDirectory);
+    return new Outcome(summary, result.getViolationCount() > 0);
   }
 
   private void checkOptions() {

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every way to run one scenario must give the deliveries.csv of a run on one thread. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -127,6 +129,30 @@ class ReplayCommandTest {
 
     assertThat(output.resolve("deliveries.csv")).hasContent(expected);
     assertThat(readReport(output).at("/gateway_bytes_per_day/mean")).isEqualTo(expectedBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--couriers=0.5", "--gateway-count=2"})
+  void releaseGivesOneResultInOneProcessAndOnWorkers(String equipment) throws IOException {
+    String release = "--release=100KB";
+    String zones = "--set=min_zone_population=1";
+    assertThat(runReplay(output, notices::add, equipment, release, zones, "--threads=1")).isZero();
+    String expected = Files.readString(output.resolve("deliveries.csv"));
+    JsonNode expectedCounters = readReport(output).path("counters");
+
+    assertThat(
+            runReplay(
+                output,
+                notices::add,
+                equipment,
+                release,
+                zones,
+                "--local-workers=2",
+                "--threads=4"))
+        .isZero();
+
+    assertThat(output.resolve("deliveries.csv")).hasContent(expected);
+    assertThat(readReport(output).path("counters")).isEqualTo(expectedCounters);
   }
 
   @Test

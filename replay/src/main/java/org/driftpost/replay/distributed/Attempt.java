@@ -22,6 +22,7 @@ import org.driftpost.replay.engine.NodeLog;
 import org.driftpost.replay.engine.NodeSpec;
 import org.driftpost.replay.engine.ProcessProfile;
 import org.driftpost.replay.engine.ProgressListener;
+import org.driftpost.replay.engine.VisitBatches;
 
 /** The coordinator's side of one try to run from a checkpoint to the end on a set of workers. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost connection completes firstFailure.
@@ -97,6 +98,7 @@ final class Attempt implements AutoCloseable {
   private void startWorkers(Coordinator coordinator, int[] workerByNode, Checkpoint checkpoint)
       throws FailedException, InterruptedException {
     int[] relays = run.scenario().listNodes(run.scenario()::isStationary);
+    int[] fileSources = VisitBatches.listFileSources(run.settings(), run.nodes());
     int[] holders = checkpoint.findHolders(workerByNode.length);
     long attemptId = new SecureRandom().nextLong();
     callAll(
@@ -111,6 +113,7 @@ final class Attempt implements AutoCloseable {
                   members.stream().map(PooledWorker::address).toList(),
                   worker,
                   relays,
+                  fileSources,
                   share,
                   checkpoint.period(),
                   share.stream().collect(toMap(NodeSpec::index, node -> holders[node.index()])),
@@ -162,6 +165,7 @@ final class Attempt implements AutoCloseable {
       int savedPeriod =
           statuses.isEmpty() ? 0 : (int) summarizeStatuses(Status::checkpointPeriod).getMin();
       statuses = callAll(this::fetchStatus);
+      checkStatuses();
       planner.recordStatuses(statuses);
       progress.onProgress((int) summarizeStatuses(Status::progressSeconds).getMin());
       while (checkpointPeriod < savedPeriod) {
@@ -204,15 +208,21 @@ final class Attempt implements AutoCloseable {
 
   private CompletableFuture<Status> fetchStatus(int worker) {
     return call(worker, MessageType.GET_STATUS, Connection.EMPTY)
-        .thenApply(
-            payload -> {
-              Status status = Messages.decode(payload, Status.class);
-              Messages.Failure failure = status.failure();
-              if (failure != null) {
-                fail(worker, failure.message(), failure.peer());
-              }
-              return status;
-            });
+        .thenApply(payload -> Messages.decode(payload, Status.class));
+  }
+
+  /**
+   * Throws the first failure that a worker reports. All have answered by now, so a worker that has
+   * lost a stopped peer is not suspected: the request to that peer has ended the attempt.
+   */
+  private void checkStatuses() throws FailedException {
+    for (int worker = 0; worker < members.size(); worker++) {
+      Messages.Failure failure = statuses.get(worker).failure();
+      if (failure != null) {
+        fail(worker, failure.message(), failure.peer());
+        throw firstFailure.join();
+      }
+    }
   }
 
   private CompletableFuture<List<NodeLog>> fetchLogs(int worker, List<NodeLog> logs) {

@@ -27,14 +27,18 @@ public record Coordinator(
     List<WorkerAddress> workers, String token, int timeoutMillis, boolean checkpoints) {
   private static final int MAX_EVENT_LOOPS = 4;
 
-  /** The result, and figures about the run for report.json. */
-  public record DistributedResult(ReplayResult result, Map<String, Number> figures) {}
+  /** Stores the result of a replay, with {@code figures} about the run for report.json. */
+  public interface ResultWriter<T> {
+    T writeResult(ReplayResult result, Map<String, Number> figures) throws IOException;
+  }
 
   /** What the attempts of a replay share. {@code storedBytes} has each node's last known size. */
   record Run(
       long id, Scenario scenario, RunSettings settings, List<NodeSpec> nodes, long[] storedBytes) {}
 
-  public DistributedResult run(Scenario scenario, RunSettings settings, ProgressListener progress)
+  /** Returns what {@code writer} returns. The workers keep their checkpoint until it has. */
+  public <T> T run(
+      Scenario scenario, RunSettings settings, ProgressListener progress, ResultWriter<T> writer)
       throws IOException, InterruptedException {
     if (workers.size() > scenario.getNodeCount()) {
       throw new RefusedException(workers.size() + " workers are more than the scenario has nodes");
@@ -61,8 +65,9 @@ public record Coordinator(
                   System.nanoTime() - startNanos,
                   attempt.workerStartNanos - startNanos,
                   attempt.profiles));
+          T written = writer.writeResult(result, figures);
           attempt.pruneSnapshots(0, Integer.MAX_VALUE).join();
-          return new DistributedResult(result, figures);
+          return written;
         } catch (Attempt.FailedException e) {
           progress.onNotice(String.valueOf(e.getMessage()));
           cpuNanos += attempt.summarizeStatuses(Status::cpuNanos).getSum();

@@ -67,8 +67,8 @@ enum EventCost {
     return relay ? relayCost : phoneCost;
   }
 
-  /** Returns the cost of both sides together. */
-  int getTotalCost(boolean remote) {
-    return phoneCost + relayCost + (remote ? 2 * networkCost : 0);
+  /** Includes the network cost of a {@code remote} peer. */
+  int getSideCost(boolean relay, boolean remote) {
+    return getSideCost(relay) + (remote ? networkCost : 0);
   }
 }

@@ -5,7 +5,7 @@ enum MessageType {
   RESPONSE(false),
   ERROR(false),
   PING(false),
-  /** Coordinator: stop the current attempt, and list the snapshots of a run. */
+  /** Coordinator: return the build, and after a claim the snapshots of a run. */
   LIST_SNAPSHOTS(true),
   /** Coordinator: host these nodes. */
   START_ATTEMPT(true),
@@ -27,7 +27,9 @@ enum MessageType {
   /** Peer: continue this node from its snapshot. */
   MOVE_NODE(false),
   PUT_SNAPSHOT(true),
-  GET_SNAPSHOT(true);
+  GET_SNAPSHOT(true),
+  /** Coordinator: stop the current attempt unless its epoch is higher; return the higher epoch. */
+  CLAIM_WORKER(true);
 
   /** Whether the handler may block, and so must not run on the event loop. */
   final boolean blocking;

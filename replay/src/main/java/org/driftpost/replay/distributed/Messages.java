@@ -25,6 +25,7 @@ final class Messages {
    * One worker's part in an attempt.
    *
    * @param relays the relays among all nodes of the scenario
+   * @param fileSources see {@code VisitBatches.listFileSources}
    * @param period the period to start from
    * @param snapshotSources for each of {@code nodes}, a worker that holds its snapshot
    */
@@ -35,6 +36,7 @@ final class Messages {
       List<WorkerAddress> workers,
       int workerIndex,
       int[] relays,
+      int[] fileSources,
       List<NodeSpec> nodes,
       int period,
       Map<Integer, Integer> snapshotSources,

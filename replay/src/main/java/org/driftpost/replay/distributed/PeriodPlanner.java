@@ -168,12 +168,16 @@ final class PeriodPlanner implements AutoCloseable {
       appendEvent(otherWorker, event, worker);
     }
     EventCost cost = EventCost.classify(event, run.scenario()::isStationary);
+    // By side, as the workers count it: waitForCost never returns if they report less.
+    int totalCost = 0;
     if (event instanceof Event.EncounterSlice slice) {
       for (int node : new int[] {slice.node(), slice.peer()}) {
-        loads.addPendingCost(node, cost.getSideCost(run.scenario().isStationary(node)));
+        boolean stationary = run.scenario().isStationary(node);
+        loads.addPendingCost(node, cost.getSideCost(stationary));
+        totalCost += cost.getSideCost(stationary, otherWorker != worker);
       }
     }
-    return cost.getTotalCost(otherWorker != worker);
+    return totalCost;
   }
 
   private void appendEvent(int worker, Event event, int otherWorker) {

@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import org.driftpost.replay.checkpoint.SnapshotStore;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.engine.Checksums;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Worker implements AutoCloseable {
   private static final int THREADS_PER_EVENT_LOOP = 8;
+  private static final String TAKEOVER_MESSAGE = "another coordinator has taken over this worker";
 
   final RpcTransport transport;
   final SnapshotStore snapshots;
@@ -23,6 +25,11 @@ public final class Worker implements AutoCloseable {
   final int threadCount;
   private final long buildChecksum = Checksums.computeBuildChecksum();
   private volatile @Nullable WorkerAttempt active;
+
+  /** The latest connection of the coordinator with the highest epoch. */
+  private volatile @Nullable Connection owner;
+
+  private long ownerEpoch;
 
   /** Keeps snapshots, and simulated disks above {@code memoryBytes}, in {@code directory}. */
   public Worker(String token, Path directory, long memoryBytes, int threadCount)
@@ -43,11 +50,14 @@ public final class Worker implements AutoCloseable {
 
   byte[] serve(Connection connection, MessageType type, byte[] payload) throws IOException {
     switch (type) {
+      case CLAIM_WORKER -> {
+        return Messages.encode(acceptClaim(connection, Messages.decode(payload, Long.class)));
+      }
       case LIST_SNAPSHOTS -> {
-        stopAttempt(active);
         long runId = Messages.decode(payload, Long.class);
-        return Messages.encode(
-            new Messages.Inventory(buildChecksum, threadCount, snapshots.listSnapshots(runId)));
+        List<SnapshotStore.NodeSet> sets =
+            connection.equals(owner) ? snapshots.listSnapshots(runId) : List.of();
+        return Messages.encode(new Messages.Inventory(buildChecksum, threadCount, sets));
       }
       case GET_STATUS -> {
         return Messages.encode(getAttempt(connection).getStatus());
@@ -70,6 +80,7 @@ public final class Worker implements AutoCloseable {
           getAttempt(connection).inputs.add(new WorkerAttempt.FeedMessage(type, payload));
       case PUT_SNAPSHOT -> snapshots.importReplica(payload);
       case PRUNE_SNAPSHOTS -> {
+        requireOwner(connection);
         Messages.SnapshotRange range = Messages.decode(payload, Messages.SnapshotRange.class);
         snapshots.deleteSnapshots(
             range.runId(), period -> period >= range.startPeriod() && period < range.endPeriod());
@@ -85,13 +96,32 @@ public final class Worker implements AutoCloseable {
     return Connection.EMPTY;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on when the attempt stops.
-  private synchronized void startAttempt(Connection coordinator, Messages.Assignment assignment)
-      throws IOException {
+  /**
+   * Makes {@code coordinator} the owner, unless it has been replaced. Returns the owner's epoch.
+   */
+  private synchronized long acceptClaim(Connection coordinator, long epoch) throws IOException {
     // A request that waited in a socket while this process was paused must not stop a newer one.
     if (coordinator.closeCause.isDone()) {
       throw coordinator.closeCause.join();
     }
+    if (epoch >= ownerEpoch) {
+      ownerEpoch = epoch;
+      owner = coordinator;
+      stopAttempt(active);
+    }
+    return ownerEpoch;
+  }
+
+  private void requireOwner(Connection coordinator) throws IOException {
+    if (!coordinator.equals(owner)) {
+      throw new IOException(TAKEOVER_MESSAGE);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on when the attempt stops.
+  private synchronized void startAttempt(Connection coordinator, Messages.Assignment assignment)
+      throws IOException {
+    requireOwner(coordinator);
     stopAttempt(active);
     WorkerAttempt started = new WorkerAttempt(this, coordinator, assignment);
     active = started;
@@ -110,7 +140,7 @@ public final class Worker implements AutoCloseable {
   private WorkerAttempt getAttempt(Connection coordinator) throws IOException {
     WorkerAttempt current = active;
     if (current == null || !current.coordinator.equals(coordinator)) {
-      throw new IOException("another coordinator has taken over this worker");
+      throw new IOException(TAKEOVER_MESSAGE);
     }
     return current;
   }

@@ -67,6 +67,7 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
   WorkerAttempt(Worker worker, Connection coordinator, Assignment assignment) {
     super(
         assignment.settings(),
+        assignment.fileSources(),
         worker.pool,
         EncounterHook.NONE,
         worker.threadCount == 1 ? TIME_SLICE_NANOS : 0);
@@ -123,7 +124,7 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
       recordFailure(taskFailure);
     }
     return new Messages.Status(
-        progressSeconds,
+        progress.getSeconds(),
         localSideCount.sum(),
         remoteSideCount.sum(),
         finishedCost.sum(),
@@ -179,9 +180,8 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
 
   @Override
   protected void recordSide(Event.EncounterSlice slice, int node, boolean remote) {
-    super.recordSide(slice, node, remote);
     EventCost cost = EventCost.classify(slice, relays::get);
-    finishedCost.add(cost.getSideCost(relays.get(node)) + (remote ? cost.networkCost : 0));
+    finishedCost.add(cost.getSideCost(relays.get(node), remote));
     unreportedCosts.addAndGet(node, cost.getSideCost(relays.get(node)));
     (remote ? remoteSideCount : localSideCount).increment();
   }

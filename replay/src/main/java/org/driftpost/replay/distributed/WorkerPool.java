@@ -2,6 +2,7 @@ package org.driftpost.replay.distributed;
 
 import java.io.IOException;
 import java.net.SocketException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,8 +25,12 @@ final class WorkerPool {
   /** A worker that has failed before gets this fraction of the timeout to answer. */
   private static final int SUSPECT_TIMEOUT_DIVISOR = 10;
 
-  /** A worker that answered, and the snapshots that it holds. */
-  record PooledWorker(WorkerAddress address, Connection connection, Messages.Inventory inventory) {}
+  /** The low bits of an epoch are random, so that two coordinators differ. */
+  private static final int EPOCH_RANDOM_BITS = 16;
+
+  /** A worker that answered, the snapshots that it holds, and the epoch of its coordinator. */
+  record PooledWorker(
+      WorkerAddress address, Connection connection, Messages.Inventory inventory, long epoch) {}
 
   private final List<WorkerAddress> candidates;
   private final RpcTransport transport;
@@ -33,6 +38,9 @@ final class WorkerPool {
   private final long buildChecksum = Checksums.computeBuildChecksum();
   private final ProgressListener progress;
   private final Map<WorkerAddress, Integer> failureCounts = new HashMap<>();
+
+  /** A worker serves the coordinator with the highest epoch. 0 before the first attempt. */
+  private long epoch;
 
   WorkerPool(Coordinator coordinator, RpcTransport transport, ProgressListener progress)
       throws IOException {
@@ -42,8 +50,37 @@ final class WorkerPool {
     this.progress = progress;
   }
 
-  /** Connects to the workers, which stops their current attempt. Fails if none answers. */
+  /**
+   * Connects to the workers, which stops their current attempt. Fails if none answers, or if a
+   * later coordinator has claimed one.
+   */
   List<PooledWorker> connectAll(long runId) throws IOException, InterruptedException {
+    boolean isFirstAttempt = epoch == 0;
+    if (isFirstAttempt) {
+      epoch = createEpoch(System.currentTimeMillis());
+    }
+    List<PooledWorker> members = claimAll(runId);
+    if (isFirstAttempt && findHighestEpoch(members) > epoch) {
+      // The clock of an earlier coordinator was ahead of this one's.
+      epoch = createEpoch((findHighestEpoch(members) >> EPOCH_RANDOM_BITS) + 1);
+      members.forEach(member -> member.connection().close());
+      members = claimAll(runId);
+    }
+    if (findHighestEpoch(members) > epoch) {
+      throw new RefusedException("a newer coordinator has taken over the workers");
+    }
+    return members;
+  }
+
+  private static long createEpoch(long timeMillis) {
+    return timeMillis << EPOCH_RANDOM_BITS | new SecureRandom().nextInt(1 << EPOCH_RANDOM_BITS);
+  }
+
+  private static long findHighestEpoch(List<PooledWorker> members) {
+    return members.stream().mapToLong(PooledWorker::epoch).max().orElseThrow();
+  }
+
+  private List<PooledWorker> claimAll(long runId) throws IOException, InterruptedException {
     Map<WorkerAddress, CompletableFuture<PooledWorker>> joins = new LinkedHashMap<>();
     for (WorkerAddress address : candidates) {
       int waitMillis =
@@ -52,7 +89,7 @@ final class WorkerPool {
       joins.put(
           address,
           connect(address, waitMillis, deadlineNanos)
-              .thenCompose(connection -> listSnapshots(address, connection, runId)));
+              .thenCompose(connection -> claimWorker(address, connection, runId)));
     }
     List<PooledWorker> members = new ArrayList<>();
     String lastProblem = "every worker has failed " + MAX_FAILURES_PER_WORKER + " times";
@@ -107,11 +144,35 @@ final class WorkerPool {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static CompletableFuture<PooledWorker> listSnapshots(
+  /** Asks for the build first, since a worker of another build may not understand the claim. */
+  private CompletableFuture<PooledWorker> claimWorker(
       WorkerAddress address, Connection connection, long runId) {
+    byte[] claim = Messages.encode(epoch);
+    return listSnapshots(connection, runId)
+        .thenCompose(
+            unclaimed -> {
+              if (unclaimed.buildChecksum() != buildChecksum) {
+                return CompletableFuture.completedFuture(
+                    new PooledWorker(address, connection, unclaimed, 0));
+              }
+              // The worker serves both requests in this order, on one thread.
+              return connection
+                  .call(MessageType.CLAIM_WORKER, claim)
+                  .thenCombine(
+                      listSnapshots(connection, runId),
+                      (response, inventory) ->
+                          new PooledWorker(
+                              address,
+                              connection,
+                              inventory,
+                              Messages.decode(response, Long.class)));
+            });
+  }
+
+  private static CompletableFuture<Messages.Inventory> listSnapshots(
+      Connection connection, long runId) {
     return connection
         .call(MessageType.LIST_SNAPSHOTS, Messages.encode(runId))
-        .thenApply(payload -> Messages.decode(payload, Messages.Inventory.class))
-        .thenApply(inventory -> new PooledWorker(address, connection, inventory));
+        .thenApply(payload -> Messages.decode(payload, Messages.Inventory.class));
   }
 }

@@ -4,7 +4,7 @@ package org.driftpost.replay.engine;
 public interface ProgressListener {
   ProgressListener NONE = timeSeconds -> {};
 
-  /** The replay has reached about {@code timeSeconds} of the scenario. */
+  /** The replay has finished as much work as the scenario's first {@code timeSeconds} have. */
   void onProgress(int timeSeconds);
 
   /** Something happened that the user should know about, such as the loss of a worker. */

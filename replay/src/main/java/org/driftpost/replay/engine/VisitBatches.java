@@ -1,8 +1,12 @@
 package org.driftpost.replay.engine;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.driftpost.replay.scenario.DeviceKind;
 
 /**
  * Lets a blind relay's visits of a few minutes run at once. They see the log as it was before the
@@ -24,21 +28,38 @@ public final class VisitBatches {
   private final RunSettings settings;
   private final TaskScheduler scheduler;
   private final Map<ReplayDevice, Batch> batches = new HashMap<>();
+  private final BitSet fileSources = new BitSet();
   private int slotIndex;
 
-  VisitBatches(RunSettings settings, TaskScheduler scheduler) {
+  VisitBatches(RunSettings settings, int[] fileSources, TaskScheduler scheduler) {
     this.settings = settings;
     this.scheduler = scheduler;
+    Arrays.stream(fileSources).forEach(this.fileSources::set);
+  }
+
+  /**
+   * Returns the nodes that can give a relay or the hub the network file of a release. Installing it
+   * ends the receiver's other encounters, so their visits do not commute. A worker's phone offers a
+   * relay only the relay edition, which a release does not change.
+   */
+  public static int[] listFileSources(RunSettings settings, List<NodeSpec> nodes) {
+    return nodes.stream()
+        .filter(node -> settings.release() != null)
+        .filter(node -> node.row().kind() != DeviceKind.PHONE || node.courierZones().length > 0)
+        .mapToInt(NodeSpec::index)
+        .toArray();
   }
 
   /** Returns the index that the task of {@code slice} holds: a slot, or that of {@code device}. */
   public int acquireIndex(Event.EncounterSlice slice, ReplayDevice device)
       throws InterruptedException {
+    boolean hasFileSource = fileSources.get(slice.node());
     boolean batchable =
         device.isHub()
             || (device.isPassiveRelay()
                 && slice.peer() == device.index
                 && !slice.peerCrashes()
+                && !hasFileSource
                 && settings.scenario().getLink(slice.link()).dutyCycle() == 1);
     Batch batch = batches.get(device);
     if (batch != null
@@ -56,6 +77,11 @@ public final class VisitBatches {
       batch = new Batch(slice.timeSeconds(), new IntArrayList(), new IntArrayList());
       batches.put(device, batch);
       scheduler.submit(Activity.OTHER, () -> device.freezeLog(slice.timeSeconds()), device.index);
+    }
+    if (hasFileSource) {
+      // The hub's connections stay in their batch, which stops its clock, but run in trace order.
+      batch.visitors.add(slice.node());
+      return device.index;
     }
     int slot = settings.nodeCount() + (slotIndex++ & (SLOT_COUNT - 1));
     batch.visitors.add(slice.node());

@@ -58,7 +58,7 @@ public final class RolloutBenchmark extends Shard {
   private int nextProbeSeconds = SCAN_SECONDS;
 
   private RolloutBenchmark(RunSettings settings, ChunkPool pool, List<Worker> workers) {
-    super(settings, pool, EncounterHook.NONE, 0);
+    super(settings, new int[0], pool, EncounterHook.NONE, 0);
     this.workers = workers;
   }
 
