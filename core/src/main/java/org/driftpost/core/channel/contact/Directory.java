@@ -98,10 +98,7 @@ public record Directory(
       PRESENT,
       /** It has left, or was removed or blocked, or only an untrusted creator has added it. */
       GONE,
-      /**
-       * It is a member, but was gone in between, or its addition was unknown at the writing. Only a
-       * resend reaches it.
-       */
+      /** It is a member, but was gone or untrusted in between. Only a resend reaches it. */
       MISSED
     }
   }
@@ -197,7 +194,7 @@ public record Directory(
   private Route getRoute(Roster roster) {
     GroupRecord group = roster.group();
     Fact own = roster.findLatestOwnBind();
-    if (!roster.isRevoked()
+    if (!roster.hasRevokedCreator()
         && (group.isCatchingUp() || office.isPaused(roster))
         && group.acceptedLeaveCount != GroupRecord.NOT_ACCEPTED) {
       // An addition may follow each end that has returned so far.
@@ -400,7 +397,8 @@ public record Directory(
             roster.getHeadPosition(identity.getIncarnation()),
             roster.log().getInventory().leaves()),
         contacts.getBlockSerial(),
-        clock.getWallSeconds(),
+        // A date that is ahead would give the message to the members that are added after it.
+        clock.getConfirmedWallSeconds(),
         roster.group().isCatchingUp(),
         roster.listUntrustedSubjects(),
         null);
