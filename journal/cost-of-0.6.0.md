@@ -11,10 +11,10 @@ The test's scenario, seeds 1 to 8, mean and standard error; 0.6.0 is commit d8b1
 |---|---|---|---|---|
 | 0.5.0 | 150 | 426.5 ± 1.3 | 26.4 | 93.3 ± 0.2 |
 | 0.5.0 | 148 | 431.9 ± 1.1 | 27.9 | 93.0 ± 0.4 |
-| 0.5.0 | 146.3 | 436.7 ± 1.2 | | 92.1 ± 0.5 |
+| 0.5.0 | 146.3 | 436.7 ± 1.2 | 29.1 | 92.1 ± 0.5 |
 | 0.6.0 | 150 | 436.0 ± 1.7 | 29.0 | 92.8 ± 0.3 |
 | 0.6.0 | 152 | 431.5 ± 1.8 | 27.7 | 93.8 ± 0.3 |
-| 0.6.0 | 153.7 | 428.2 ± 1.7 | | 94.3 ± 0.3 |
+| 0.6.0 | 153.7 | 428.2 ± 1.7 | 26.5 | 94.3 ± 0.3 |
 
 - The rise is real, and is that of 3.7 kB less space: both builds lose about 2.5 s for each kB. At equal space they differ by -0.7 ± 2.1 s and 1.7 ± 2.1 s, so no other fix shows, and no bisection was needed.
 - Three quarters of the added bytes are transit copies. The likely reason is that these stores are always full, and a phone takes again what it has evicted; that was not traced.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -100,8 +101,9 @@ class CoordinatorTest {
   private static WorkerPool.PooledWorker startMember(
       RpcTransport client, RpcTransport server, Connection.RpcHandler handler)
       throws IOException, InterruptedException {
-    int port = server.listen(new InetSocketAddress("127.0.0.1", 0), handler).getPort();
-    WorkerAddress address = new WorkerAddress("127.0.0.1", port);
+    InetAddress host = InetAddress.getLoopbackAddress();
+    int port = server.listen(new InetSocketAddress(host, 0), handler).getPort();
+    WorkerAddress address = new WorkerAddress(host.getHostAddress(), port);
     return new WorkerPool.PooledWorker(
         address, connect(client, address), new Messages.Inventory(0, 1, List.of()), 0);
   }
