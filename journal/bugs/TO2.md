@@ -6,7 +6,9 @@
 
 **Cause.** The repair of [HI2](HI2.md) introduced every pair that a Remove of 0.5.0 had separated, since acknowledgments do not show whether the pair is connected.
 
-**Fix.** The phone knows that. It reports a contact without keys that such a Remove has separated from it, and the office introduces only reported pairs.
+**Fix.** The phone knows that. It reports an unconnected contact that such a Remove has separated from it, and the office introduces only reported pairs.
+
+**Failed attempt.** Reporting a contact without keys found none: an unanswered handshake has keys.
 
 **Cost.** A stuck contact recovers once the office, and then the phone that has the contact, are upgraded.
 

@@ -50,6 +50,7 @@ public final class NodeClock {
   private long wallMillis;
   private long monotonicMillis;
   private long ownerConfirmedSeconds;
+  private long withdrawnWallMillis;
 
   /** The part of the confirmed time that came from a lead, which a correction may take back. */
   private long revocableMillis;
@@ -102,10 +103,23 @@ public final class NodeClock {
     return correctionCount;
   }
 
+  /** Returns the wall clock's reading before its latest step back since the last run, or 0. */
+  public long getWithdrawnWallSeconds() {
+    return withdrawnWallMillis / 1000;
+  }
+
+  private void recordBackwardStep(long previousWallMillis) {
+    if (wallMillis < previousWallMillis - BACKWARD_TOLERANCE_SECONDS * 1000) {
+      withdrawnWallMillis = previousWallMillis;
+    }
+  }
+
   private void readClocks() {
     long previousMonotonicMillis = monotonicMillis;
     monotonicMillis = clock.getMonotonicMillis();
+    long previousWallMillis = wallMillis;
     wallMillis = clock.getWallMillis();
+    recordBackwardStep(previousWallMillis);
     long elapsedMillis = Math.max(0, monotonicMillis - previousMonotonicMillis);
     if (!everTrusted && store.isRollbackPossible()) {
       // A time that replaces a damaged record is unverified, so any correction is accepted. The
@@ -291,6 +305,7 @@ public final class NodeClock {
     }
     revocableMillis = record.getLong();
     long wallElapsedMillis = wallMillis - record.getLong();
+    recordBackwardStep(wallMillis - wallElapsedMillis);
     long elapsedMillis = monotonicMillis - record.getLong();
     if (version > 1) {
       revocableDowntimeMillis = version > 2 ? record.getLong() : revocableMillis;

@@ -35,6 +35,27 @@ class OfficeRenameTest extends OfficeFixture {
   }
 
   @Test
+  void endedListIsNotRenamedToAMuchLargerOne() {
+    List<String> names = List.of("Asha", "Bina", "Chet");
+    List<StaffEntry> before =
+        names.stream()
+            .map(name -> createEntry(name, "", name.equals("Asha") ? "Heads" : "Old"))
+            .toList();
+    List<StaffEntry> after = names.stream().map(name -> createEntry(name, "", "All")).toList();
+
+    assertThat(
+            GroupRename.detect(
+                List.of(
+                    before.get(0),
+                    createEntry("Bina", "", "Kept"),
+                    createEntry("Chet", "", "Other")),
+                after))
+        .isEmpty();
+    assertThat(GroupRename.detect(before, after))
+        .containsExactly(new GroupRename(true, "Old", "All"));
+  }
+
+  @Test
   void announcedRenameSurvivesARestartBetweenItsRows() {
     queueMessages();
 

@@ -79,6 +79,41 @@ class WithdrawnDateTest extends GroupFixture {
   }
 
   @ParameterizedTest
+  @CsvSource({"2, false", "10, false", "10, true"})
+  void messageThatHasExpiredUnderALateDateStaysExpired(int dayCount, boolean restarts) {
+    TestEndpoint ben = addContact("ben");
+    stepDate(365);
+    alice.getMessenger().send("ben", "text".getBytes(UTF_8), HOUR_SECONDS, null);
+    for (int day = 0; day < dayCount; day++) {
+      clock.advanceSeconds(DAY_SECONDS);
+      alice.runDueTasks();
+    }
+    alice.send("ben", "pending");
+    clock.setWallMillis(clock.getWallMillis() - 365 * 1000L * DAY_SECONDS);
+    if (restarts) {
+      alice.restart();
+    }
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(ben.receiveTexts()).containsExactly("pending");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "TT6: downtime that reaches a withdrawn date counts as the clock's return to it",
+      withExceptions = AssertionError.class)
+  void downtimeAfterACorrectionRevivesNoMessage() {
+    TestEndpoint ben = addContact("ben");
+    stepDate(3);
+    alice.getMessenger().send("ben", "text".getBytes(UTF_8), 6 * HOUR_SECONDS, null);
+    stepDate(-3);
+    alice.send("ben", "commit");
+    clock.setWallMillis(clock.getWallMillis() + 3 * 1000L * DAY_SECONDS);
+    alice.restart();
+    exchangeAll(1);
+    assertThat(ben.receiveTexts()).doesNotContain("text");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void dateThatIsSetBackByMistakeEndsNoMessage(boolean hasLeft) {
     TestEndpoint ben = addContact("ben");

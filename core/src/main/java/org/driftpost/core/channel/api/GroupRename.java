@@ -69,8 +69,10 @@ public record GroupRename(boolean isList, String oldName, String newName) {
     movedCounts.forEach(
         (rename, movedCount) -> {
           int oldCount = rowCounts.getOrDefault(rename.oldName, 0);
-          int unionCount = oldCount + rowCounts.getOrDefault(rename.newName, 0) - movedCount;
-          if (2 * movedCount > oldCount) {
+          int newCount = rowCounts.getOrDefault(rename.newName, 0);
+          int unionCount = oldCount + newCount - movedCount;
+          // The old name stays an alias, so it must not come to mean a mostly different group.
+          if (2 * movedCount > oldCount && 2 * movedCount >= newCount) {
             jaccardDistances.put(rename, 1 - (double) movedCount / unionCount);
           }
         });

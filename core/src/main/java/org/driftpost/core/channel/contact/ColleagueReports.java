@@ -118,7 +118,7 @@ final class ColleagueReports implements StateNotices.Source {
     }
     if (contact.origin.getLog().issuerId() == officeId) {
       Device device = devices.find(contact.deviceId);
-      return (device == null || !device.hasKeys()) && hasUntimedSeparation(contact);
+      return (device == null || !device.isConnected()) && hasUntimedSeparation(contact);
     }
     List<Member> members = rules.facts().listMembers(contact.deviceId);
     return members.stream().anyMatch(member -> otherOfficeIds.contains(member.getLog().issuerId()))

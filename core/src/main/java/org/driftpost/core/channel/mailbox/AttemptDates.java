@@ -58,7 +58,10 @@ final class AttemptDates {
         if (entry.getHeader().sequence() == 0 && isInFuture(entry.getHeader().writtenSeconds())) {
           correctTeamOrder(entry, keysByTeam);
         }
-        correctDate(entry, nowSeconds);
+        // A message that has expired under the withdrawn date stays expired.
+        Attempt attempt = entry.getLatest();
+        boolean hasExpired = attempt.expirySeconds() <= clock.getWithdrawnWallSeconds();
+        correctDate(entry, nowSeconds - (hasExpired ? attempt.getTtlSeconds() : 0));
       }
     }
     scanSeconds = nowSeconds;

@@ -1,7 +1,9 @@
 package org.driftpost.core.channel.messenger;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -62,6 +64,12 @@ public final class Reconciler implements Readiness {
 
   /** The devices whose work awaits a retry. */
   private final Set<Long> postponedDeviceIds = new LinkedHashSet<>(0);
+
+  /**
+   * The store's change count at each refusal in the running pass, by contact or group. Two that
+   * mark each other would otherwise be refused in turn for ever. Never iterated.
+   */
+  private final Map<Long, Long> changeCountsAtRefusal = new HashMap<>(0);
 
   /** Each of {@code parts} may use the earlier ones. */
   public Reconciler(
@@ -182,6 +190,7 @@ public final class Reconciler implements Readiness {
 
   /** Applies the changes. Shared envelopes precede the devices' items, which they can suppress. */
   private void sealShared() {
+    changeCountsAtRefusal.clear();
     while (reconcileNextConversation(clock.getNowSeconds())) {
       // Each step may mark further work.
     }
@@ -191,6 +200,7 @@ public final class Reconciler implements Readiness {
 
   /** Drains the marks. It adds no envelope, whose timing could show that a packet has arrived. */
   public void applyChanges() {
+    changeCountsAtRefusal.clear();
     long nowSeconds = clock.getNowSeconds();
     while (reconcileNextConversation(nowSeconds) || reconcileNextDevice(nowSeconds)) {
       // Each step may mark further work.
@@ -237,6 +247,9 @@ public final class Reconciler implements Readiness {
 
   /** Returns false if the store has refused a change. */
   private boolean runParts(long conversationId, Consumer<Reconcilable> task) {
+    if (changeCountsAtRefusal.getOrDefault(conversationId, -1L) == store.records.getChangeCount()) {
+      return false;
+    }
     boolean isComplete = true;
     for (Reconcilable part : parts) {
       try {
@@ -245,6 +258,9 @@ public final class Reconciler implements Readiness {
         postponedUntilSeconds = clock.getNowSeconds() + Scheduler.RETRY_SECONDS;
         isComplete = false;
       }
+    }
+    if (!isComplete) {
+      changeCountsAtRefusal.put(conversationId, store.records.getChangeCount());
     }
     return isComplete;
   }
