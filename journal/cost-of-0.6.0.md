@@ -22,3 +22,18 @@ The test's scenario, seeds 1 to 8, mean and standard error; 0.6.0 is commit d8b1
 - The median CPU time of an encounter was 0.73 to 0.77 ms for 0.5.0, and 0.77 to 0.79 ms for 0.6.0, on a busy machine.
 
 So the cost is inherent in the parity, and the recorded figure is 436 s with the same tolerance and seeds. The reserve grew by 2.5% of these stores, 0.6% of a relay's 8 MB and 0.4% of the app's 128 MB.
+
+## `highlands`
+
+Scale 0.02 (800 phones), `--hardware android --threads 4`. The scenario and the replay have the same seed. The two builds ran side by side on a busy machine, once each, so the CPU times are rough.
+0.6.0 is commit d8b10179, which lacks the fixes that were merged later.
+
+| Seed | Build | Within 24 h, % | Within 72 h, % | Airtime, s a day | Flash, MB a day | CPU for an encounter, ms |
+|---|---|---|---|---|---|---|
+| 11 | 0.5.0 | 71.67 | 98.15 | 420.4 | 5.24 | 4.95 |
+| 11 | 0.6.0 | 71.66 | 98.21 | 419.9 | 5.48 | 5.12 |
+| 12 | 0.5.0 | 67.64 | 98.98 | 312.0 | 3.85 | 4.13 |
+| 12 | 0.6.0 | 67.65 | 98.97 | 311.8 | 4.09 | 4.26 |
+
+The fixes cost no delivery and no airtime here, and no run broke a promise. A phone writes 0.24 MB more flash a day (5 to 6%), probably the parity's journals, and an encounter takes about 3% more CPU time.
+These runs have no gateways, and seed 11 has no message between districts, so they say nothing about that traffic or about the full size.

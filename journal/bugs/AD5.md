@@ -7,3 +7,5 @@
 - **Rejected:** deferring the installation in `Node` while the log is frozen. Visits also share the decoder of the download, so that needs two more states in the product, only for the replay.
 - **Cost:** a replay with a release has shorter batches and a serial hub, so it uses many cores less well; not measured. Other replays are unchanged.
 - **Test:** `ReplayCommandTest.releaseGivesOneResultInOneProcessAndOnWorkers`. Its case with couriers failed before the fix; the one with gateways did not.
+
+With the fix, 18 hours of `highlands` 0.02 with three gateways, 5% couriers and a release of 2 MB gave one `deliveries.csv` on four threads and on two workers.
