@@ -61,7 +61,7 @@ public final class AlarmCommand {
 
   private static String describeProblem(JsonNode recipient) {
     return switch (recipient.path("unreachable_reason").asText()) {
-      case "former_office" -> "An alarm may not arrive, since this belongs to your former office";
+      case "former_office" -> "An alarm may not arrive, since this belongs to an earlier card's office";
       case "unanswered" -> "An alarm may not arrive, since this or its office has not answered";
       default -> "No alarm can leave now for";
     };

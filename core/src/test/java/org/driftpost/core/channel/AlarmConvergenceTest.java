@@ -26,8 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random moves, departures, transfers, replaced phones and restores, after each of which every
- * worker raises an alarm. An alarm without an earlier warning must arrive, and one for the team,
+ * Random moves, departures, transfers, secondments, replaced phones and restores, after each of
+ * which every worker raises an alarm. An alarm without an earlier warning must arrive, and one for the team,
  * the supervisor or the office must go to the present one. The system properties {@code
  * alarm.firstSeed} and {@code alarm.seedCount} select other histories.
  */
@@ -37,6 +37,9 @@ class AlarmConvergenceTest extends OfficeFixture {
   private static final int STEP_COUNT = 8;
   private static final int CATCH_UP_HOURS = 4 * 24;
   private static final List<String> TEAMS = List.of("Red", "Red", "Blue", "");
+
+  /** South's contacts on the phone of a seconded worker. */
+  private static final Set<String> HOST_NAMES = Set.of("South", "Host", "Guests");
 
   private enum Role {
     TEAM,
@@ -56,6 +59,12 @@ class AlarmConvergenceTest extends OfficeFixture {
     /** Of the present phone, with the present office's card and recipients; or null. */
     MemoryStorage backup;
 
+    /** Whether the phone has accepted a card of South for a secondment. */
+    boolean hasSecondCard;
+
+    /** Whether South still has the row of that card. */
+    boolean isSeconded;
+
     Worker(String id) {
       this.id = id;
     }
@@ -65,6 +74,9 @@ class AlarmConvergenceTest extends OfficeFixture {
   private final List<String> history = new ArrayList<>();
   private Random random;
 
+  /** The supervisor and teammate of the seconded workers, or null. */
+  private TestEndpoint host;
+
   static LongStream listSeeds() {
     long first = Long.getLong("alarm.firstSeed", 0);
     return LongStream.range(first, first + Long.getLong("alarm.seedCount", 8));
@@ -73,16 +85,7 @@ class AlarmConvergenceTest extends OfficeFixture {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void alarmArrivesOrItsAuthorWasWarned(long seed) {
-    random = new Random(new SplittableRandom(seed).nextLong());
-    for (int index = 0; index < WORKER_COUNT; index++) {
-      Worker worker = new Worker("w" + index);
-      worker.office = north;
-      workers.put(worker.id, worker);
-      changeRow(worker);
-      worker.phone = scanCard(createPhone(), north, worker.id);
-    }
-    exchangeAll(2 * SETTLE_HOURS);
-    workers.values().forEach(this::chooseRecipients);
+    createWorkers(seed, false);
 
     for (int step = 0; step < STEP_COUNT && !workers.isEmpty(); step++) {
       runStep(selectRandom(List.copyOf(workers.values())));
@@ -91,14 +94,109 @@ class AlarmConvergenceTest extends OfficeFixture {
     }
   }
 
+  /** Each worker stays at North, and some know their supervisor by an invitation. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void alarmArrivesDespiteSecondmentsAndChangesInTransit(long seed) {
+    putRows(south, createRow("Host", "Guests", ""));
+    host = scanCard(createPhone(), south, "host");
+    createWorkers(seed, true);
+
+    for (int step = 0; step < STEP_COUNT && !workers.isEmpty(); step++) {
+      Worker worker = selectRandom(List.copyOf(workers.values()));
+      int choice = random.nextInt(10);
+      if (choice < 4) {
+        toggleSecondment(worker);
+      } else if (choice < 7) {
+        checkAlarmBeforeNotice("early " + step + ":", worker);
+      } else if (choice < 9) {
+        changeRow(worker);
+      } else {
+        removeWorker(worker);
+      }
+      exchangeAll(2 * SETTLE_HOURS);
+      checkAlarms("alarm " + step, true);
+    }
+  }
+
+  private void createWorkers(long seed, boolean hasInvitations) {
+    random = new Random(new SplittableRandom(seed).nextLong());
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      Worker worker = new Worker("w" + index);
+      worker.office = north;
+      workers.put(worker.id, worker);
+      changeRow(worker);
+      worker.phone = scanCard(createPhone(), north, worker.id);
+    }
+    for (Worker worker : hasInvitations ? workers.values() : List.<Worker>of()) {
+      Worker supervisor = workers.get(worker.row.supervisorId());
+      if (supervisor != null && random.nextBoolean()) {
+        history.add(supervisor.id + " invites " + worker.id);
+        String uri = supervisor.phone.getMessenger().createInvitation(worker.id, null);
+        worker.phone.getMessenger().acceptInvitation(supervisor.id, uri);
+      }
+    }
+    if (hasInvitations) {
+      exchangeAll(SETTLE_HOURS, north);
+    }
+    exchangeAll(2 * SETTLE_HOURS);
+    workers.values().forEach(this::chooseRecipients);
+  }
+
+  private void toggleSecondment(Worker worker) {
+    worker.isSeconded = !worker.isSeconded;
+    history.add((worker.isSeconded ? "second " : "end secondment of ") + worker.id);
+    if (worker.isSeconded) {
+      putRows(south, createRow(worker.id, "Guests", "host"));
+      scanCard(worker.phone, south, worker.id);
+      worker.hasSecondCard = true;
+    } else {
+      removeRow(south, worker.id);
+    }
+  }
+
+  /** Everyone else learns of a move before the worker, who raises an alarm in between. */
+  private void checkAlarmBeforeNotice(String text, Worker worker) {
+    String formerTeam = worker.row.team();
+    changeRow(worker);
+    exchangeAll(SETTLE_HOURS, worker.phone);
+    history.add(text + worker.id);
+    for (AlarmRecipient recipient : worker.phone.getMessenger().listAlarmRecipients()) {
+      if (recipient.contact().group() != null
+          && recipient.contact().name().equals(formerTeam)
+          && recipient.problem() != AlarmRecipient.Problem.REFUSED) {
+        sendAlarm(worker, formerTeam, text);
+        exchangeAll(3 * SETTLE_HOURS);
+        for (Worker other : listColleagues(worker)) {
+          List<String> texts = other.phone.receiveAllTexts();
+          if (!other.row.team().isEmpty() && other.row.team().equals(worker.row.team())) {
+            assertThat(texts).as("at %s, %s", other.id, history).containsOnlyOnce(text);
+          }
+        }
+      }
+    }
+  }
+
+  private void removeWorker(Worker worker) {
+    history.add("remove " + worker.id);
+    removeRow(worker.office, worker.id);
+    workers.remove(worker.id);
+  }
+
+  private static void sendAlarm(Worker author, String name, String text) {
+    author
+        .phone
+        .getMessenger()
+        .sendAlarm(
+            name, text.getBytes(UTF_8), Messenger.DEFAULT_TTL_SECONDS, null, Alarm.WITHOUT_POSITION);
+  }
+
   private void runStep(Worker worker) {
     int choice = random.nextInt(10);
     if (choice < 4) {
       changeRow(worker);
     } else if (choice < 5) {
-      history.add("remove " + worker.id);
-      removeRow(worker.office, worker.id);
-      workers.remove(worker.id);
+      removeWorker(worker);
     } else if (choice < 7) {
       history.add("transfer " + worker.id);
       removeRow(worker.office, worker.id);
@@ -168,14 +266,14 @@ class AlarmConvergenceTest extends OfficeFixture {
       Messenger messenger = worker.phone.getMessenger();
       assertThat(messenger.listAlarmRecipients()).as("%s", history).isNotEmpty();
       for (AlarmRecipient recipient : messenger.listAlarmRecipients()) {
-        if (recipient.isReachable()) {
-          String name = recipient.contact().name();
-          messenger.sendAlarm(
-              name,
-              (text + name).getBytes(UTF_8),
-              Messenger.DEFAULT_TTL_SECONDS,
-              null,
-              Alarm.WITHOUT_POSITION);
+        String name = recipient.contact().name();
+        if (recipient.isReachable()
+            || (worker.hasSecondCard && recipient.problem() != AlarmRecipient.Problem.REFUSED)) {
+          sendAlarm(worker, name, text + name);
+        }
+        // No office tells a phone that its row is deleted. North's role holders must get that alarm.
+        boolean isOfEndedSecondment = !worker.isSeconded && host != null && HOST_NAMES.contains(name);
+        if (recipient.isReachable() && !isOfEndedSecondment) {
           authorsByText.put(text + name, worker);
         }
       }
@@ -192,6 +290,9 @@ class AlarmConvergenceTest extends OfficeFixture {
 
     List<TestEndpoint> readers = new ArrayList<>(List.of(north, south));
     workers.values().forEach(worker -> readers.add(worker.phone));
+    if (host != null) {
+      readers.add(host);
+    }
     Set<String> arrivedTexts = new HashSet<>();
     for (TestEndpoint reader : readers) {
       List<String> texts = reader.receiveAllTexts();
@@ -215,6 +316,9 @@ class AlarmConvergenceTest extends OfficeFixture {
     List<TestEndpoint> holders = new ArrayList<>();
     if (worker.roles.contains(Role.OFFICE)) {
       holders.add(worker.office);
+    }
+    if (worker.isSeconded) {
+      worker.roles.forEach(role -> holders.add(role == Role.OFFICE ? south : host));
     }
     String team = worker.row.team();
     for (Worker other : listColleagues(worker)) {

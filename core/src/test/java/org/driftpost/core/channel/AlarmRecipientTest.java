@@ -10,6 +10,7 @@ import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.contact.AlarmChoices;
 import org.driftpost.core.channel.contact.AlarmRouter;
+import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.messenger.StoredMessenger;
 import org.driftpost.core.channel.wire.Fields;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,13 +21,14 @@ class AlarmRecipientTest extends OfficeFixture {
   private TestEndpoint sita;
   private TestEndpoint asha;
   private TestEndpoint bina;
+  private TestEndpoint chet;
 
   @BeforeEach
   void hireStaff() {
     sita = hire("Sita", "", "");
     asha = hire("Asha", "Red", "sita");
     bina = hire("Bina", "Red", "");
-    hire("Chet", "Blue", "");
+    chet = hire("Chet", "Blue", "");
     settle();
   }
 
@@ -74,7 +76,7 @@ class AlarmRecipientTest extends OfficeFixture {
   }
 
   @Test
-  void transferReplacesWhatTheNextOfficeHasAndReportsTheRest() {
+  void transferAddsWhatTheNextOfficeHasAndReportsTheRest() {
     chooseRecipients("North", "Sita", "Bina");
 
     removeRow(north, "asha");
@@ -83,19 +85,155 @@ class AlarmRecipientTest extends OfficeFixture {
     scanCard(asha, south, "asha");
 
     assertThat(describeRecipients())
-        .containsExactly("North FORMER_OFFICE", "Sita FORMER_OFFICE", "Bina FORMER_OFFICE");
+        .containsExactly(
+            "South UNANSWERED", "North FORMER_OFFICE", "Sita FORMER_OFFICE", "Bina FORMER_OFFICE");
 
     settle();
+    chooseRecipients("South", "Dev", "North", "Sita", "Bina");
+
+    assertThat(describeRecipients())
+        .containsExactly(
+            "South", "Dev", "North FORMER_OFFICE", "Sita FORMER_OFFICE", "Bina FORMER_OFFICE");
+
     chooseRecipients("South", "Dev", "Bina");
 
     assertThat(describeRecipients()).containsExactly("South", "Dev", "Bina FORMER_OFFICE");
   }
 
   @Test
-  void workerOfTwoOfficesCanChooseTheFirst() {
-    putRows(south, createRow("Asha", "", ""));
-    scanCard(asha, south, "asha");
+  void newlyChosenColleagueOfAFormerOfficeIsReported() {
+    removeRow(north, "asha");
+    addRowAtSouth();
+
+    chooseRecipients("Bina");
+
+    assertThat(describeRecipients()).containsExactly("Bina FORMER_OFFICE");
+  }
+
+  @Test
+  void removingTheAddedOfficeConfirmsTheEarlierOne() {
+    chooseRecipients("North", "Bina");
+    addRowAtSouth();
+
+    chooseRecipients("North", "Bina");
+
+    assertThat(describeRecipients()).containsExactly("North", "Bina");
+  }
+
+  @Test
+  void everyOfficeSinceTheChoiceIsARecipient() {
+    chooseRecipients("North");
+    addRowAtSouth();
+    TestEndpoint east = createPhone();
+    publishOffice("East", east, false);
+    putRows(east, createRow("Asha", "", ""));
+    scanCard(asha, east, "asha");
     settle();
+
+    assertThat(describeRecipients())
+        .containsExactly("East", "South FORMER_OFFICE", "North FORMER_OFFICE");
+  }
+
+  @Test
+  void twoOfficesStoredAsBareIdsBothStay() {
+    addRowAtSouth();
+
+    assertThat(describeBareIds("North", "South")).containsExactlyInAnyOrder("North", "South");
+  }
+
+  @Test
+  void colleagueStoredAsABareIdStaysWhileItsPhoneIsReplaced() {
+    putRows(north, createRow("Chet", "Blue", "asha"));
+    settle();
+    north.getMessenger().replaceContact("Chet");
+    settle();
+
+    assertThat(describeBareIds("Sita", "Chet")).containsExactly("Sita", "Chet WAITING");
+  }
+
+  @Test
+  void colleagueStaysAfterATermAsTheFirstSupervisor() {
+    TestEndpoint dev = hire("Dev", "Red", "");
+    settle();
+    dev.getMessenger().setAlarmRecipients(List.of(dev.getContact("Bina").id()));
+
+    for (String supervisorId : List.of("bina", "sita")) {
+      putRows(north, createRow("Dev", "Red", supervisorId));
+      settle();
+    }
+
+    assertThat(dev.getMessenger().listAlarmRecipients())
+        .extracting(recipient -> recipient.contact().name())
+        .containsExactly("Sita", "Bina");
+  }
+
+  @Test
+  void supervisorKnownByAnInvitationIsReplaced() {
+    TestEndpoint dev = hire("Dev", "", "");
+    asha.getMessenger().acceptInvitation("Dev", dev.getMessenger().createInvitation("Asha", null));
+    settle();
+    putRows(north, createRow("Asha", "Red", "dev"));
+    settle();
+    chooseRecipients("Dev");
+
+    putRows(north, createRow("Asha", "Red", "chet"));
+    removeRow(north, "dev");
+    settle();
+
+    assertThat(describeRecipients()).containsExactly("Chet");
+  }
+
+  @Test
+  void undeliveredAlarmIsForwardedToTheNextTeamOnce() {
+    chooseRecipients("Red");
+    putRows(north, createRow("Asha", "Blue", "sita"));
+    settle(asha);
+
+    sendAlarm("Red");
+    settle();
+    settle();
+
+    assertThat(chet.receiveAllTexts()).containsExactly("help");
+    assertThat(chet.getMessenger().getInboxStatus().openAlarmCount()).isEqualTo(1);
+
+    asha.getMessenger().deleteConversation(asha.getContact("Blue").id());
+    asha.restart();
+    settle();
+
+    assertThat(asha.getMessenger().listSentAlarms()).hasSize(1);
+  }
+
+  @Test
+  void undeliveredAlarmIsForwardedToTheNextSupervisor() {
+    chooseRecipients("Sita");
+    putRows(north, createRow("Asha", "Red", "chet"));
+    removeRow(north, "sita");
+    settle(asha);
+
+    sendAlarm("Sita");
+    settle(sita);
+    settle(sita);
+
+    assertThat(chet.receiveAllTexts()).containsExactly("help");
+  }
+
+  @Test
+  void deliveredOrCancelledAlarmIsNotForwarded() {
+    chooseRecipients("Red");
+    sendAlarm("Red");
+    settle();
+    asha.getMessenger().cancelMessage(sendAlarm("Red"));
+
+    putRows(north, createRow("Asha", "Blue", "sita"));
+    settle();
+    settle();
+
+    assertThat(chet.receiveAllTexts()).isEmpty();
+  }
+
+  @Test
+  void workerOfTwoOfficesCanChooseTheFirst() {
+    addRowAtSouth();
 
     chooseRecipients("North", "Red", "South");
 
@@ -155,22 +293,14 @@ class AlarmRecipientTest extends OfficeFixture {
 
   @Test
   void recipientsStoredAsBareIdsFollowATransfer() {
-    long[] ids = {asha.getContact("North").id(), asha.getContact("Red").id()};
     removeRow(north, "asha");
     putRows(south, createRow("Asha", "Green", ""), createRow("Dev", "Green", ""));
     scanCard(createPhone(), south, "dev");
     scanCard(asha, south, "asha");
     settle();
 
-    AlarmChoices stored =
-        AlarmChoices.decode(ByteBuffer.wrap(Fields.encode(out -> Fields.putLongList(out, ids))));
-
-    assertThat(
-            new AlarmRouter(((StoredMessenger) asha.getMessenger()).directory(), stored)
-                .listTargets())
-        .containsExactly(
-            new AlarmRouter.Target(asha.getContact("South").id(), null),
-            new AlarmRouter.Target(asha.getContact("Green").id(), null));
+    assertThat(describeBareIds("North", "Red"))
+        .containsExactly("South", "Green", "North FORMER_OFFICE", "Red FORMER_OFFICE");
   }
 
   @Test
@@ -195,17 +325,33 @@ class AlarmRecipientTest extends OfficeFixture {
         assertThat(describeRecipients()).singleElement().isIn("Red", "Red (1)", "Red (2)");
       }
     }
-    asha.getMessenger()
-        .sendAlarm(
-            "Red (1)",
-            "help".getBytes(UTF_8),
-            Messenger.DEFAULT_TTL_SECONDS,
-            null,
-            Alarm.WITHOUT_POSITION);
+    sendAlarm("Red (1)");
     settle();
 
     assertThat(describeRecipients()).containsExactly("Red (2)");
     assertThat(bina.receiveTexts()).containsExactly("help");
+  }
+
+  private void addRowAtSouth() {
+    putRows(south, createRow("Asha", "", ""));
+    scanCard(asha, south, "asha");
+    settle();
+  }
+
+  private long sendAlarm(String name) {
+    return asha.getMessenger()
+        .sendAlarm(name, "help".getBytes(UTF_8), Messenger.DEFAULT_TTL_SECONDS, null, Alarm.WITHOUT_POSITION);
+  }
+
+  /** Describes the recipients for choices in the format of release 0.5.0. */
+  private List<String> describeBareIds(String... names) {
+    long[] ids = Arrays.stream(names).mapToLong(name -> asha.getContact(name).id()).toArray();
+    AlarmChoices stored =
+        AlarmChoices.decode(ByteBuffer.wrap(Fields.encode(out -> Fields.putLongList(out, ids))));
+    Directory directory = ((StoredMessenger) asha.getMessenger()).directory();
+    return new AlarmRouter(directory, stored).listTargets().stream()
+        .map(each -> directory.getName(each.contactId()) + (each.problem() == null ? "" : " " + each.problem()))
+        .toList();
   }
 
   private void chooseRecipients(String... names) {

@@ -19,9 +19,18 @@ public record AlarmChoices(List<Choice> choices, List<Long> officeIds) {
    *
    * @param officeCount the size of {@code officeIds} at the time of the choice; 0 if that is
    *     unknown
-   * @param isPersonal whether someone else was the supervisor at that time
+   * @param role what a person was to the owner at that time
    */
-  record Choice(long contactId, int officeCount, boolean isPersonal) {}
+  record Choice(long contactId, int officeCount, Role role) {}
+
+  /** The ordinal is stored. */
+  enum Role {
+    /** No supervisor was known. */
+    UNKNOWN,
+    /** Someone else was the supervisor. */
+    PERSONAL,
+    SUPERVISOR
+  }
 
   /** Returns these choices with {@code officeId} as the device of the latest card. */
   public AlarmChoices withLatestOffice(long officeId) {
@@ -36,7 +45,7 @@ public record AlarmChoices(List<Choice> choices, List<Long> officeIds) {
     Fields.putLongList(output, choices.stream().mapToLong(Choice::contactId).toArray());
     Ids.encode(output, officeIds);
     for (Choice choice : choices) {
-      Fields.putVarints(output, choice.officeCount(), choice.isPersonal() ? 1 : 0);
+      Fields.putVarints(output, choice.officeCount(), choice.role().ordinal());
     }
   }
 
@@ -49,8 +58,8 @@ public record AlarmChoices(List<Choice> choices, List<Long> officeIds) {
     for (long id : contactIds) {
       choices.add(
           hasDetails
-              ? new Choice(id, Fields.getVarint(input), Fields.getVarint(input) != 0)
-              : new Choice(id, 0, false));
+              ? new Choice(id, Fields.getVarint(input), Role.values()[Fields.getVarint(input)])
+              : new Choice(id, 0, Role.UNKNOWN));
     }
     return new AlarmChoices(choices, officeIds);
   }

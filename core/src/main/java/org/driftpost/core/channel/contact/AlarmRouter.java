@@ -1,11 +1,16 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.AlarmRecipient.Problem;
 import org.driftpost.core.channel.contact.AlarmChoices.Choice;
+import org.driftpost.core.channel.contact.AlarmChoices.Role;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.fact.Fact;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +18,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes where alarms go from the owner's choices and the offices' facts. It stores nothing, so
  * the order in which the facts arrive does not matter.
+ *
+ * <p>A successor has a chosen contact's role (office, team or supervisor) at an office. It replaces
+ * that contact only if a fact shows that the role has passed on; on weaker evidence both get alarms.
  */
 public final class AlarmRouter {
-  /** The present recipient for a choice. */
+  /** A present recipient. */
   public record Target(long contactId, @Nullable Problem problem) {}
 
   private final Directory directory;
@@ -29,73 +37,192 @@ public final class AlarmRouter {
     roles = new OfficeRoles(directory.rules(), directory.groups(), directory.devices());
   }
 
-  /** Returns each recipient once, in the order of the choices. */
+  /**
+   * Returns each recipient once, in the order of the choices. Those of a former office are last, so
+   * that the others take the allowance of urgent alarms first.
+   */
   public List<Target> listTargets() {
     Map<Long, Target> targets = new LinkedHashMap<>();
     for (Choice choice : stored.choices()) {
-      Target target = resolveChoice(choice);
-      targets.putIfAbsent(target.contactId(), target);
+      for (Target target : resolveChoice(choice)) {
+        targets.merge(
+            target.contactId(), target, (first, next) -> first.problem() == null ? next : first);
+      }
     }
-    return new ArrayList<>(targets.values());
+    List<Target> sorted = new ArrayList<>(targets.values());
+    sorted.sort(Comparator.comparing(target -> target.problem() == Problem.FORMER_OFFICE));
+    return sorted;
   }
 
   /**
-   * Returns the choices for {@code contactIds}. A present recipient keeps its choice, and so its
-   * problem; any other must be writable.
+   * Returns the present recipients that have taken over the role of {@code conversationId} and
+   * accept an alarm, if it is gone itself; and otherwise none.
+   */
+  public List<Long> listReplacementIds(long conversationId) {
+    if (directory.isRemoved(conversationId) || directory.acceptsAlarm(conversationId)) {
+      return List.of();
+    }
+    List<Long> ids = listIds(resolveChoice(new Choice(conversationId, 0, Role.UNKNOWN)));
+    List<Long> presentIds = listIds(listTargets());
+    if (ids.contains(conversationId) && !presentIds.contains(conversationId)) {
+      // It is no recipient, and no fact shows that it had the role of one.
+      return List.of();
+    }
+    ids.retainAll(presentIds);
+    ids.removeIf(id -> !directory.acceptsAlarm(id));
+    return ids;
+  }
+
+  /**
+   * Returns the choices for {@code contactIds}. A choice stays, and so do its problems, if they
+   * include all its recipients. An ID that is no present recipient must be writable.
    */
   public AlarmChoices selectRecipients(List<Long> contactIds) {
-    Map<Long, Choice> previous = new LinkedHashMap<>();
-    stored.choices().forEach(each -> previous.putIfAbsent(resolveChoice(each).contactId(), each));
-    long officeId = roles.findLatestOfficeId(stored.officeIds());
+    Map<Long, Choice> kept = new LinkedHashMap<>();
+    for (Choice choice : stored.choices()) {
+      List<Long> targetIds = listIds(resolveChoice(choice));
+      if (contactIds.containsAll(targetIds)) {
+        targetIds.forEach(id -> kept.putIfAbsent(id, choice));
+      }
+    }
+    List<Long> presentIds = listIds(listTargets());
+    long officeId = findLatestOfficeId();
     List<Long> officeIds = (officeId == 0 ? stored : stored.withLatestOffice(officeId)).officeIds();
-    List<Choice> choices = new ArrayList<>();
+    Set<Choice> choices = new LinkedHashSet<>();
     for (long id : contactIds) {
-      Choice kept = previous.get(id);
-      if (kept == null) {
+      if (!presentIds.contains(id)) {
         directory.checkWritable(id, true);
       }
-      choices.add(kept != null ? kept : new Choice(id, officeIds.size(), isPersonal(id, officeId)));
+      Choice choice = kept.get(id);
+      choices.add(choice != null ? choice : new Choice(id, officeIds.size(), getRole(id, officeId)));
     }
-    return new AlarmChoices(choices, officeIds);
+    return new AlarmChoices(new ArrayList<>(choices), officeIds);
   }
 
-  private boolean isPersonal(long contactId, long latestOfficeId) {
+  private static List<Long> listIds(List<Target> targets) {
+    return targets.stream().map(Target::contactId).collect(Collectors.toList());
+  }
+
+  private long findLatestOfficeId() {
+    return roles.findLatestOfficeId(stored.officeIds());
+  }
+
+  private Role getRole(long contactId, long latestOfficeId) {
     ContactRecord contact = directory.contacts().get(contactId);
     ContactRecord supervisor = roles.findSupervisor(roles.findOfficeId(contact, latestOfficeId));
-    return supervisor != null && !supervisor.equals(contact);
+    return supervisor == null
+        ? Role.UNKNOWN
+        : supervisor.equals(contact) ? Role.SUPERVISOR : Role.PERSONAL;
   }
 
-  private Target resolveChoice(Choice choice) {
+  /** Returns the successors, followed by the chosen contact unless they replace it. */
+  private List<Target> resolveChoice(Choice choice) {
     ContactRecord contact = directory.contacts().find(choice.contactId());
     if (contact == null) {
-      return new Target(choice.contactId(), Problem.REFUSED);
+      return List.of(new Target(choice.contactId(), Problem.REFUSED));
     }
-    long latestId = roles.findLatestOfficeId(stored.officeIds());
+    long latestId = findLatestOfficeId();
     long officeId = roles.findOfficeId(contact, latestId);
-    // No office tells a phone that its row is gone, so a later card is the only sign of a transfer.
-    int officeCount = stored.officeIds().size();
-    boolean isFormer =
+    // After a return to an office, only its present facts show who still accepts this phone.
+    boolean isOfEarlierRow =
         officeId != 0
-            && latestId != 0
-            && (choice.officeCount() == 0 || choice.officeCount() != officeCount)
-            && (officeId != latestId || (officeCount > 1 && !roles.belongsTo(contact, latestId)));
-    Target chosen = new Target(contact.id, findProblem(contact.id, officeId, isFormer));
-    boolean isReplaced = isFormer || directory.rules().offices().isRevoked(officeId);
-    long presentId = isReplaced ? latestId : officeId;
-    ContactRecord successor = findSuccessor(choice, contact, presentId, chosen.problem() != null);
-    if (successor == null) {
-      return chosen;
+            && officeId == latestId
+            && stored.officeIds().size() > 1
+            && precedesLatestCard(choice)
+            && !roles.belongsTo(contact, latestId);
+    Problem problem =
+        findProblem(contact.id, officeId, isOfEarlierRow || isFormerOffice(officeId, latestId));
+
+    List<Fact> introductions = roles.listIntroductions(contact);
+    boolean isPerson = directory.groups().find(contact.id) == null && contact.officeDeviceId == 0;
+    boolean hadRole = !isPerson || introductions.stream().anyMatch(OfficeRoles::isSupervisor);
+    // Before release 0.6.0 no Bind marked a supervisor, but few other people had such a Bind.
+    boolean mayHaveHadRole =
+        hadRole || (choice.officeCount() == 0 && problem != null && !introductions.isEmpty());
+    List<Target> targets = new ArrayList<>();
+    boolean hasRole = false;
+    boolean isReplaced = false;
+    if (officeId != 0 && mayHaveHadRole && !(isPerson && choice.role() == Role.PERSONAL)) {
+      for (long id : listRoleOfficeIds(choice, officeId, latestId, introductions)) {
+        ContactRecord successor = findSuccessor(contact, id);
+        if (successor == null || successor.equals(contact)) {
+          hasRole |= successor != null;
+          continue;
+        }
+        Problem successorProblem = findProblem(successor.id, id, isFormerOffice(id, latestId));
+        // A new channel can take days, which is no reason for a warning while the former one works.
+        if (id != officeId || successorProblem == null || problem != null) {
+          targets.add(new Target(successor.id, successorProblem));
+        }
+        isReplaced |=
+            problem == Problem.REFUSED
+                ? hadRole
+                : id == officeId
+                    && successorProblem == null
+                    && (!isPerson || choice.role() == Role.SUPERVISOR);
+      }
     }
-    // A new channel can take days, and a void card never connects.
-    Problem problem = findProblem(successor.id, presentId, false);
-    return problem == null || chosen.problem() == Problem.REFUSED
-        ? new Target(successor.id, problem)
-        : chosen;
+    if (hasRole || !isReplaced) {
+      targets.add(new Target(contact.id, problem));
+    }
+    return targets;
   }
 
-  /** Returns who has the chosen contact's role at the office now, or null. */
-  private @Nullable ContactRecord findSuccessor(
-      Choice choice, ContactRecord contact, long officeId, boolean hasProblem) {
+  private boolean precedesLatestCard(Choice choice) {
+    return choice.officeCount() == 0 || choice.officeCount() != stored.officeIds().size();
+  }
+
+  /**
+   * No office tells a phone that its row is gone, so a later card is the only sign of a transfer.
+   * An owner who has chosen the earlier office itself since that card works for both.
+   */
+  private boolean isFormerOffice(long officeId, long latestId) {
+    if (officeId == 0 || latestId == 0 || officeId == latestId) {
+      return false;
+    }
+    Choice choice = findOfficeChoice(officeId);
+    Choice latestChoice = findOfficeChoice(latestId);
+    // Release 0.5.0 stored all choices at once, so those without a count follow both cards.
+    return choice == null
+        || (precedesLatestCard(choice)
+            && !(choice.officeCount() == 0 && latestChoice != null && latestChoice.officeCount() == 0));
+  }
+
+  private @Nullable Choice findOfficeChoice(long officeId) {
+    for (Choice choice : stored.choices()) {
+      ContactRecord contact = directory.contacts().find(choice.contactId());
+      if (contact != null && contact.officeDeviceId == officeId) {
+        return choice;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the offices at which the choice has successors: each whose card may be later than the
+   * choice, the contact's own {@code officeId}, and each that has marked it as the supervisor.
+   */
+  private Set<Long> listRoleOfficeIds(
+      Choice choice, long officeId, long latestId, List<Fact> introductions) {
+    List<Long> cardIds = stored.officeIds();
+    Set<Long> ids = new LinkedHashSet<>(cardIds.subList(0, cardIds.size() - choice.officeCount()));
+    if (directory.rules().offices().isRevoked(officeId)) {
+      ids.add(latestId);
+    }
+    if (choice.officeCount() == 0 && officeId != latestId) {
+      ids.addAll(roles.listOfficeIds());
+    }
+    ids.add(officeId);
+    if (precedesLatestCard(choice)) {
+      introductions.stream()
+          .filter(OfficeRoles::isSupervisor)
+          .forEach(bind -> ids.add(bind.getLog().issuerId()));
+    }
+    return ids;
+  }
+
+  /** Returns who has the contact's role at the office now, which may be that contact; or null. */
+  private @Nullable ContactRecord findSuccessor(ContactRecord contact, long officeId) {
     if (!directory.rules().isOffice(officeId)) {
       return null;
     }
@@ -103,15 +230,9 @@ public final class AlarmRouter {
     if (group != null) {
       return group.isManaged && !group.isList ? roles.findTeam(officeId) : null;
     }
-    if (contact.officeDeviceId != 0) {
-      return directory.rules().findContact(officeId);
-    }
-    // Before release 0.6.0 no Bind marked a supervisor, but few other people had such a Bind.
-    boolean mayBeUnmarked = choice.officeCount() == 0 && hasProblem;
-    List<Fact> introductions = roles.listIntroductions(contact);
-    boolean wasSupervisor =
-        introductions.stream().anyMatch(bind -> mayBeUnmarked || OfficeRoles.isSupervisor(bind));
-    return wasSupervisor && !choice.isPersonal() ? roles.findSupervisor(officeId) : null;
+    return contact.officeDeviceId != 0
+        ? directory.rules().findContact(officeId)
+        : roles.findSupervisor(officeId);
   }
 
   private @Nullable Problem findProblem(long contactId, long officeId, boolean isOfFormerOffice) {

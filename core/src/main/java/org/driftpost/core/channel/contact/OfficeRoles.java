@@ -3,6 +3,7 @@ package org.driftpost.core.channel.contact;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.fact.Fact;
@@ -29,11 +30,16 @@ record OfficeRoles(DeviceRules rules, GroupStore groups, Devices devices) {
         return id;
       }
     }
+    return listOfficeIds().stream().findFirst().orElse(0L);
+  }
+
+  /** Returns the unrevoked offices whose cards the owner has accepted, the last heard first. */
+  List<Long> listOfficeIds() {
     return rules.contacts().getAll().stream()
         .filter(this::hasValidCard)
-        .max(Comparator.comparingLong(this::getHeardSeconds))
+        .sorted(Comparator.comparingLong(this::getHeardSeconds).reversed())
         .map(office -> office.deviceId)
-        .orElse(0L);
+        .collect(Collectors.toList());
   }
 
   private boolean hasValidCard(ContactRecord contact) {
@@ -46,7 +52,7 @@ record OfficeRoles(DeviceRules rules, GroupStore groups, Devices devices) {
   }
 
   /**
-   * Returns the office that the contact is, or that has introduced it or the group's creator; or 0.
+   * Returns the office that the contact is, or that has bound it or the group's creator; or 0.
    * A colleague whom {@code preferredId} also binds belongs to that one.
    */
   long findOfficeId(ContactRecord contact, long preferredId) {
@@ -54,8 +60,23 @@ record OfficeRoles(DeviceRules rules, GroupStore groups, Devices devices) {
     if (person == null || person.officeDeviceId != 0) {
       return person == null ? 0 : person.officeDeviceId;
     }
-    long issuerId = person.origin == null ? 0 : person.origin.getLog().issuerId();
-    return !wasOffice(issuerId) ? 0 : belongsTo(person, preferredId) ? preferredId : issuerId;
+    long issuerId = findBindingOfficeId(person);
+    return issuerId != 0 && belongsTo(person, preferredId) ? preferredId : issuerId;
+  }
+
+  /** A person whom the owner knew before the office's Bind has no origin, or another one. */
+  private long findBindingOfficeId(ContactRecord person) {
+    if (person.origin != null && wasOffice(person.origin.getLog().issuerId())) {
+      return person.origin.getLog().issuerId();
+    }
+    for (long deviceId : person.listDeviceIds()) {
+      for (Member member : rules.facts().listMembers(deviceId)) {
+        if (wasOffice(member.getLog().issuerId())) {
+          return member.getLog().issuerId();
+        }
+      }
+    }
+    return 0;
   }
 
   /** Returns whether the contact or the group's creator is the office, or on its present staff. */

@@ -6,6 +6,7 @@ import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.contact.AlarmChoices;
 import org.driftpost.core.channel.contact.AlarmRouter;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.model.RefusedException;
@@ -60,17 +61,18 @@ public record AlarmCommands(
   public void setRecipientIds(List<Long> ids) {
     List<Long> distinctIds =
         ids.stream().map(directory::resolveAlias).distinct().collect(Collectors.toList());
-    if (distinctIds.size() > Messenger.MAX_ALARM_RECIPIENT_COUNT) {
+    AlarmChoices choices =
+        new AlarmRouter(directory, state.getAlarmChoices()).selectRecipients(distinctIds);
+    if (choices.choices().size() > Messenger.MAX_ALARM_RECIPIENT_COUNT) {
       throw new RefusedException(
           "too_many_alarm_recipients",
           "an alarm has at most "
               + Messenger.MAX_ALARM_RECIPIENT_COUNT
               + " recipients, but "
-              + distinctIds.size()
+              + choices.choices().size()
               + " were given; a team counts as one");
     }
-    state.setAlarmChoices(
-        new AlarmRouter(directory, state.getAlarmChoices()).selectRecipients(distinctIds));
+    state.setAlarmChoices(choices);
   }
 
   /** Stages that the owner has just accepted a card of the contact. */

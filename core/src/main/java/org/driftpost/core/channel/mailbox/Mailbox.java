@@ -34,6 +34,7 @@ public final class Mailbox implements Reconcilable {
   private final Conversations conversations;
   private final MessageCommands commands;
   private final AlarmCommands alarms;
+  private final AlarmForwarder alarmForwarder;
   private final ListMessages listMessages;
   private final List<Traffic> traffic;
 
@@ -77,6 +78,7 @@ public final class Mailbox implements Reconcilable {
         new MessageCommands(
             store, changes, directory, state, inbox, outbox, gaps, drafts, composer, views);
     alarms = new AlarmCommands(clock, directory, state, inbox, outbox, views);
+    alarmForwarder = new AlarmForwarder(store, clock, directory, state, outbox, composer);
     Routes routes = new Routes(directory);
     listMessages = new ListMessages(store, clock, directory, routes, outbox, orders, receiver);
     MessageTraffic messages =
@@ -151,6 +153,7 @@ public final class Mailbox implements Reconcilable {
 
   private void reconcileConversation(long id) {
     composer.followRoute(id);
+    alarmForwarder.markDue();
     if (directory.isRemoved(id)) {
       drafts.deleteDraft(id);
     }
@@ -179,6 +182,7 @@ public final class Mailbox implements Reconcilable {
   public void runDueTasks() {
     outbox.saveUnsaved();
     attemptDates.runDueTasks();
+    alarmForwarder.runDueTasks();
     if (state.updateConfirmedDate(clock)) {
       changes.markAllConversations();
     }

@@ -10,6 +10,8 @@ const STORAGE_KEY = 'alarmAttempt';
 const ATTEMPT_LIFETIME_MILLIS = 72 * 3600 * 1000;
 // One request stores its copies for all recipients within this time.
 const BATCH_MILLIS = 5000;
+// The first screen shows the copy that has come furthest, in this order.
+const STATE_ORDER = ['delivered', 'sent', 'queued', 'unconfirmed', 'refused', 'cancelled'];
 
 let pendingMillis = null;
 
@@ -100,8 +102,8 @@ export function describeOwnAlarm() {
   const copies = listLatestCopies(current).reverse();
   const alarm =
     copies.find(({ acknowledged_count: count }) => count > 0) ||
-    copies.find(({ state }) => state !== 'cancelled') ||
-    copies[0];
+    copies.find(({ delivered_count: count }) => count > 0) ||
+    copies.sort((first, second) => STATE_ORDER.indexOf(first.state) - STATE_ORDER.indexOf(second.state))[0];
   const isSettled = alarm.acknowledged_count > 0 || alarm.state === 'cancelled';
   if (isSettled && getAlarms().expired.includes(alarm)) {
     return null;

@@ -1,7 +1,6 @@
 // The bell, the alarm screen, and the choice of the recipients.
 
 import { IS_APP } from '../api/client.js';
-import { ApiError } from '../api/errors.js';
 import { canWriteTo, getCondition, isReadOnlyList } from '../chat/states.js';
 import { createElement } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
@@ -13,8 +12,6 @@ import { createLiveScreen } from '../widgets/layout.js';
 import { addLongPress } from '../widgets/long-press.js';
 import { describeProgress, describeUnlistedAttempt, listOwnAlarms } from './own-alarm.js';
 import { createDefaultInput, openRaiseDialog, raiseAlarm } from './raise.js';
-
-const MAX_RECIPIENT_COUNT = 4;
 
 /** Creates the button whose long press raises an alarm, and whose tap opens the alarm screen. */
 export function createAlarmButton() {
@@ -80,9 +77,6 @@ export function createAlarmScreen() {
 
 export function createAlarmRecipientsScreen() {
   const saveRecipients = async (contactIds) => {
-    if (contactIds.length > MAX_RECIPIENT_COUNT) {
-      throw new ApiError('too_many_alarm_recipients');
-    }
     await changeNode('PUT', '/v1/alarms/recipients', { contact_ids: contactIds });
     await goBack();
   };
