@@ -8,11 +8,12 @@ sent an alarm to nobody without a sign, or not to the present team, supervisor o
 | When is a recipient replaced? | At each use, from the stored choice and the facts (`AlarmRouter`) | Rewriting the choice in the reconciler: the result would depend on the order of arrival, need space, and not repair what 0.5.0 has stored |
 | How does a phone know its supervisor? | The token hash 1 in the office's unsigned Bind, a field that was 0 there | Guessing from the unsigned log: it also has supervised workers and former teammates. A new kind of fact: it needs its own rules for restores, which a Bind has |
 | Which office is the present one? | That of the latest card. For cards from before 0.6.0, the one that was heard last | Telling a departed phone: its keys are erased at once, and it may be a thief's |
-| When does the successor take over? | Once it answers, or at once if the chosen one refuses | At once: a new channel takes days, and a void card never connects |
-| A former office's other contacts | They get the alarm, with a warning until the owner removes them. Chosen anew, they are trusted | Clearing the warning at any save: adding one recipient would hide it |
+| When is a chosen recipient dropped? | When it refuses and has a successor, or its own office names another that answers. A later card only adds that office's successors | At a later card, as in the first version: the card may be for a secondment, whose end nothing reports ([TA1](bugs/TA1.md)). At once: a new channel takes days, and a void card never connects |
+| An earlier office's contacts | They get the alarm, with a warning until the owner removes them or chooses that office itself anew | Trusting each one that is chosen anew ([AR1](bugs/AR1.md)). Clearing the warning at any save: adding one recipient would hide it. Trusting an office that was heard after the later card: it often deletes the row days later, and an idle one is never heard |
+| An alarm whose recipient turns out to be gone | `AlarmForwarder` copies it to the successor, if nobody there has it ([TA5](bugs/TA5.md)) | Letting the former team accept it: a removed phone may be a thief's |
 | A full team | Takes alarms until the office removes its members, 14 days later. Its next part replaces it once that can be reached | Refusing them like other messages: the notice that closes it can arrive days before the next part |
-| A colleague who later becomes the supervisor | Stays, if another supervisor was known at the choice | |
-| A choice from 0.5.0, whose supervisor no Bind has marked | An unreachable person of the unsigned log counts as the supervisor | Only warning: the worker would keep a dead recipient although a better one is known |
+| A colleague who later becomes the supervisor | Stays. If no supervisor was known at the choice, the next one is added | Replacing it: the owner may have chosen the person |
+| A choice from 0.5.0, whose supervisor no Bind has marked | The supervisor is added beside an unreachable person of the unsigned log | Replacing that person ([TA6](bugs/TA6.md)). Only warning: a better recipient is known |
 
 ## What the check found in the first versions
 
@@ -20,10 +21,11 @@ sent an alarm to nobody without a sign, or not to the present team, supervisor o
 - A restored phone that its office had not yet accepted wrote to a colleague who had departed since the backup, and whose phone still answered (4 of 150). The office's contacts are now `unanswered` until the office answers.
 - The check itself first expected alarms to pass a `restore_unconfirmed` contact, which only its owner can accept. It now accepts those after the alarm, and still requires the arrival.
 
-Real daemons of 0.5.0 were left with a former team, a departed supervisor and a former office. Upgrading the phones replaced the team and the office, and warned of the supervisor, whom upgrading the office then replaced too.
+With the first version, real daemons of 0.5.0 were left with a former team, a departed supervisor and a former office. Upgrading the phones replaced the team and the office, and warned of the supervisor, whom upgrading the office then replaced too.
 
 ## Limits
 
-- A phone whose row is deleted, and that gets no other card, is not told. It warns after a week without an answer.
+- A phone whose row is deleted, and that gets no other card, is not told. It warns only once a message has had no answer for a week. The same holds for a secondment's office, so an owner who keeps only that one's recipients loses the first alarm after its end.
 - An office that runs 0.5.0 marks no supervisor, so there a departed one raises the warning, and a former one stays.
+- A supervisor who was chosen with 0.5.0, and stays on the staff in another role, gets alarms beside the present one.
 - Nothing tells an author that a recipient has restored an old backup, and awaits its office's decision.

@@ -61,7 +61,9 @@ public final class AlarmCommand {
 
   private static String describeProblem(JsonNode recipient) {
     return switch (recipient.path("unreachable_reason").asText()) {
-      case "former_office" -> "An alarm may not arrive, since this belongs to an earlier card's office";
+      case "former_office" ->
+          "An alarm may not arrive, since this belongs to an earlier card's office";
+      case "departed" -> "An alarm may bring no help, since this person has left the office";
       case "unanswered" -> "An alarm may not arrive, since this or its office has not answered";
       default -> "No alarm can leave now for";
     };

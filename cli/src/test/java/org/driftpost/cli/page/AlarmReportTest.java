@@ -120,6 +120,19 @@ class AlarmReportTest extends PageFixture {
   }
 
   @Test
+  void firstScreenShowsTheCopyThatHasComeFurthest() throws Exception {
+    TestPhone guard = startContact(nurse, "Guard");
+    nurse.execute(Route.SET_ALARM_RECIPIENTS, "names", List.of("Clinic", "Guard"));
+    nurse.execute(Route.RAISE_ALARM, "text", "help");
+    nurse.meet(guard);
+    nurse.execute(Route.SET_CLOCK, "time", Instant.now().plus(Duration.ofHours(73)).toString());
+
+    page.open(nurse);
+
+    page.waitForText(".own-alarm", "Guard: Delivered");
+  }
+
+  @Test
   void resultNamesWhoGetsTheAlarmWhoWaitsAndWhoDoesNot() throws Exception {
     nurse.invite("Driver");
     startContact(nurse, "Guard");

@@ -27,8 +27,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random moves, departures, transfers, secondments, replaced phones and restores, after each of
- * which every worker raises an alarm. An alarm without an earlier warning must arrive, and one for the team,
- * the supervisor or the office must go to the present one. The system properties {@code
+ * which every worker raises an alarm. An alarm without an earlier warning must arrive, and one for
+ * the team, the supervisor or the office must go to the present one. The system properties {@code
  * alarm.firstSeed} and {@code alarm.seedCount} select other histories.
  */
 @Execution(ExecutionMode.CONCURRENT)
@@ -180,6 +180,9 @@ class AlarmConvergenceTest extends OfficeFixture {
   private void removeWorker(Worker worker) {
     history.add("remove " + worker.id);
     removeRow(worker.office, worker.id);
+    if (worker.isSeconded) {
+      removeRow(south, worker.id);
+    }
     workers.remove(worker.id);
   }
 
@@ -188,7 +191,11 @@ class AlarmConvergenceTest extends OfficeFixture {
         .phone
         .getMessenger()
         .sendAlarm(
-            name, text.getBytes(UTF_8), Messenger.DEFAULT_TTL_SECONDS, null, Alarm.WITHOUT_POSITION);
+            name,
+            text.getBytes(UTF_8),
+            Messenger.DEFAULT_TTL_SECONDS,
+            null,
+            Alarm.WITHOUT_POSITION);
   }
 
   private void runStep(Worker worker) {
@@ -271,8 +278,10 @@ class AlarmConvergenceTest extends OfficeFixture {
             || (worker.hasSecondCard && recipient.problem() != AlarmRecipient.Problem.REFUSED)) {
           sendAlarm(worker, name, text + name);
         }
-        // No office tells a phone that its row is deleted. North's role holders must get that alarm.
-        boolean isOfEndedSecondment = !worker.isSeconded && host != null && HOST_NAMES.contains(name);
+        // No office tells a phone that its row is deleted. North's role holders must get that
+        // alarm.
+        boolean isOfEndedSecondment =
+            !worker.isSeconded && host != null && HOST_NAMES.contains(name);
         if (recipient.isReachable() && !isOfEndedSecondment) {
           authorsByText.put(text + name, worker);
         }

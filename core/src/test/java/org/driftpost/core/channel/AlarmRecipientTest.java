@@ -184,6 +184,27 @@ class AlarmRecipientTest extends OfficeFixture {
   }
 
   @Test
+  void departedColleagueKnownByAnInvitationIsReportedUntilChosenAgain() {
+    TestEndpoint dev = hire("Dev", "", "");
+    asha.getMessenger().acceptInvitation("Dev", dev.getMessenger().createInvitation("Asha", null));
+    settle();
+    putRows(north, createRow("Dev", "Red", ""));
+    settle();
+    chooseRecipients("Dev");
+
+    removeRow(north, "dev");
+    settle();
+
+    assertThat(describeRecipients()).containsExactly("Dev DEPARTED");
+
+    chooseRecipients();
+    chooseRecipients("Dev");
+    asha.restart();
+
+    assertThat(describeRecipients()).containsExactly("Dev");
+  }
+
+  @Test
   void undeliveredAlarmIsForwardedToTheNextTeamOnce() {
     chooseRecipients("Red");
     putRows(north, createRow("Asha", "Blue", "sita"));
@@ -340,7 +361,12 @@ class AlarmRecipientTest extends OfficeFixture {
 
   private long sendAlarm(String name) {
     return asha.getMessenger()
-        .sendAlarm(name, "help".getBytes(UTF_8), Messenger.DEFAULT_TTL_SECONDS, null, Alarm.WITHOUT_POSITION);
+        .sendAlarm(
+            name,
+            "help".getBytes(UTF_8),
+            Messenger.DEFAULT_TTL_SECONDS,
+            null,
+            Alarm.WITHOUT_POSITION);
   }
 
   /** Describes the recipients for choices in the format of release 0.5.0. */
@@ -349,9 +375,13 @@ class AlarmRecipientTest extends OfficeFixture {
     AlarmChoices stored =
         AlarmChoices.decode(ByteBuffer.wrap(Fields.encode(out -> Fields.putLongList(out, ids))));
     Directory directory = ((StoredMessenger) asha.getMessenger()).directory();
-    return new AlarmRouter(directory, stored).listTargets().stream()
-        .map(each -> directory.getName(each.contactId()) + (each.problem() == null ? "" : " " + each.problem()))
-        .toList();
+    return new AlarmRouter(directory, stored)
+        .listTargets().stream()
+            .map(
+                each ->
+                    directory.getName(each.contactId())
+                        + (each.problem() == null ? "" : " " + each.problem()))
+            .toList();
   }
 
   private void chooseRecipients(String... names) {

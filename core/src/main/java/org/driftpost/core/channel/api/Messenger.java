@@ -206,11 +206,15 @@ public interface Messenger {
 
   /**
    * Returns the contacts and groups that the owner has chosen for alarms, removed ones included. An
-   * office, its team or its supervisor is replaced by the owner's present one if a fact shows that it is gone, and otherwise listed beside it.
+   * office, its team or its supervisor is replaced by the owner's present one if a fact shows that
+   * it is gone, and otherwise listed beside it.
    */
   List<AlarmRecipient> listAlarmRecipients();
 
-  /** Refuses more than {@link #MAX_ALARM_RECIPIENT_COUNT}, where a chosen one and its listed successors count as one, and a new one that is not writable. */
+  /**
+   * Refuses more than {@link #MAX_ALARM_RECIPIENT_COUNT}, where a chosen one and its listed
+   * successors count as one, and a new one that is not writable.
+   */
   void setAlarmRecipients(List<Long> contactIds);
 
   /**

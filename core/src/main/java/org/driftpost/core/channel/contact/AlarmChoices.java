@@ -29,7 +29,13 @@ public record AlarmChoices(List<Choice> choices, List<Long> officeIds) {
     UNKNOWN,
     /** Someone else was the supervisor. */
     PERSONAL,
-    SUPERVISOR
+    SUPERVISOR,
+    /** An office had already removed the person's row. */
+    DEPARTED;
+
+    boolean hasSuccessors() {
+      return this == UNKNOWN || this == SUPERVISOR;
+    }
   }
 
   /** Returns these choices with {@code officeId} as the device of the latest card. */

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * the order in which the facts arrive does not matter.
  *
  * <p>A successor has a chosen contact's role (office, team or supervisor) at an office. It replaces
- * that contact only if a fact shows that the role has passed on; on weaker evidence both get alarms.
+ * that contact only if a fact shows that the role has passed on; on weaker evidence both get
+ * alarms.
  */
 public final class AlarmRouter {
   /** A present recipient. */
@@ -62,7 +63,9 @@ public final class AlarmRouter {
     if (directory.isRemoved(conversationId) || directory.acceptsAlarm(conversationId)) {
       return List.of();
     }
-    List<Long> ids = listIds(resolveChoice(new Choice(conversationId, 0, Role.UNKNOWN)));
+    // A later office's successor has had its own copy, so the choice follows the latest card.
+    Choice choice = new Choice(conversationId, stored.officeIds().size(), Role.UNKNOWN);
+    List<Long> ids = listIds(resolveChoice(choice));
     List<Long> presentIds = listIds(listTargets());
     if (ids.contains(conversationId) && !presentIds.contains(conversationId)) {
       // It is no recipient, and no fact shows that it had the role of one.
@@ -94,7 +97,8 @@ public final class AlarmRouter {
         directory.checkWritable(id, true);
       }
       Choice choice = kept.get(id);
-      choices.add(choice != null ? choice : new Choice(id, officeIds.size(), getRole(id, officeId)));
+      choices.add(
+          choice != null ? choice : new Choice(id, officeIds.size(), getRole(id, officeId)));
     }
     return new AlarmChoices(new ArrayList<>(choices), officeIds);
   }
@@ -109,10 +113,17 @@ public final class AlarmRouter {
 
   private Role getRole(long contactId, long latestOfficeId) {
     ContactRecord contact = directory.contacts().get(contactId);
+    if (hasDeparted(contact, latestOfficeId)) {
+      return Role.DEPARTED;
+    }
     ContactRecord supervisor = roles.findSupervisor(roles.findOfficeId(contact, latestOfficeId));
     return supervisor == null
         ? Role.UNKNOWN
         : supervisor.equals(contact) ? Role.SUPERVISOR : Role.PERSONAL;
+  }
+
+  private boolean hasDeparted(ContactRecord contact, long latestOfficeId) {
+    return roles.hasLeftOffice(contact) && !roles.belongsTo(contact, latestOfficeId);
   }
 
   /** Returns the successors, followed by the chosen contact unless they replace it. */
@@ -123,15 +134,7 @@ public final class AlarmRouter {
     }
     long latestId = findLatestOfficeId();
     long officeId = roles.findOfficeId(contact, latestId);
-    // After a return to an office, only its present facts show who still accepts this phone.
-    boolean isOfEarlierRow =
-        officeId != 0
-            && officeId == latestId
-            && stored.officeIds().size() > 1
-            && precedesLatestCard(choice)
-            && !roles.belongsTo(contact, latestId);
-    Problem problem =
-        findProblem(contact.id, officeId, isOfEarlierRow || isFormerOffice(officeId, latestId));
+    Problem problem = findChosenProblem(choice, contact, officeId, latestId);
 
     List<Fact> introductions = roles.listIntroductions(contact);
     boolean isPerson = directory.groups().find(contact.id) == null && contact.officeDeviceId == 0;
@@ -142,7 +145,7 @@ public final class AlarmRouter {
     List<Target> targets = new ArrayList<>();
     boolean hasRole = false;
     boolean isReplaced = false;
-    if (officeId != 0 && mayHaveHadRole && !(isPerson && choice.role() == Role.PERSONAL)) {
+    if (officeId != 0 && mayHaveHadRole && (!isPerson || choice.role().hasSuccessors())) {
       for (long id : listRoleOfficeIds(choice, officeId, latestId, introductions)) {
         ContactRecord successor = findSuccessor(contact, id);
         if (successor == null || successor.equals(contact)) {
@@ -168,6 +171,22 @@ public final class AlarmRouter {
     return targets;
   }
 
+  private @Nullable Problem findChosenProblem(
+      Choice choice, ContactRecord contact, long officeId, long latestId) {
+    // After a return to an office, only its present facts show who still accepts this phone.
+    boolean isOfEarlierRow =
+        officeId != 0
+            && officeId == latestId
+            && stored.officeIds().size() > 1
+            && precedesLatestCard(choice)
+            && !roles.belongsTo(contact, latestId);
+    Problem problem =
+        findProblem(contact.id, officeId, isOfEarlierRow || isFormerOffice(officeId, latestId));
+    return problem == null && choice.role() != Role.DEPARTED && hasDeparted(contact, latestId)
+        ? Problem.DEPARTED
+        : problem;
+  }
+
   private boolean precedesLatestCard(Choice choice) {
     return choice.officeCount() == 0 || choice.officeCount() != stored.officeIds().size();
   }
@@ -185,7 +204,9 @@ public final class AlarmRouter {
     // Release 0.5.0 stored all choices at once, so those without a count follow both cards.
     return choice == null
         || (precedesLatestCard(choice)
-            && !(choice.officeCount() == 0 && latestChoice != null && latestChoice.officeCount() == 0));
+            && !(choice.officeCount() == 0
+                && latestChoice != null
+                && latestChoice.officeCount() == 0));
   }
 
   private @Nullable Choice findOfficeChoice(long officeId) {

@@ -52,8 +52,8 @@ record OfficeRoles(DeviceRules rules, GroupStore groups, Devices devices) {
   }
 
   /**
-   * Returns the office that the contact is, or that has bound it or the group's creator; or 0.
-   * A colleague whom {@code preferredId} also binds belongs to that one.
+   * Returns the office that the contact is, or that has bound it or the group's creator; or 0. A
+   * colleague whom {@code preferredId} also binds belongs to that one.
    */
   long findOfficeId(ContactRecord contact, long preferredId) {
     ContactRecord person = findPerson(contact);
@@ -89,6 +89,12 @@ record OfficeRoles(DeviceRules rules, GroupStore groups, Devices devices) {
                     member ->
                         member.isActiveOn(person.deviceId)
                             && isUpdatedBy(member.getLog(), officeId)));
+  }
+
+  /** Returns whether an office has removed the person's row, even if that holds no contact. */
+  boolean hasLeftOffice(ContactRecord contact) {
+    return contact.officeDeviceId == 0
+        && rules.facts().listHolds(contact.getBinding()).stream().anyMatch(rules::isDeparture);
   }
 
   /** A group's facts do not reach a former member. */

@@ -109,7 +109,9 @@ final class AlarmForwarder {
     }
   }
 
-  /** Returns the alarms with the entry's text and position, from the same request or a later one. */
+  /**
+   * Returns the alarms with the entry's text and position, from the same request or a later one.
+   */
   private List<OutboxEntry> listCopies(OutboxEntry entry, byte[] text) {
     long firstSeconds = entry.getHeader().writtenSeconds() - BATCH_SECONDS;
     List<OutboxEntry> copies = outbox.listAlarms();
