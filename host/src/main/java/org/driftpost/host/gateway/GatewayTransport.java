@@ -59,6 +59,7 @@ public final class GatewayTransport implements Transport {
   private final DataBudget budget;
   private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BYTES);
   private final Map<InetSocketAddress, HubDialer> dialers = new LinkedHashMap<>();
+  private final HubAddresses hubAddresses = new HubAddresses();
 
   /** Oldest first. */
   private final List<GatewaySocket> sockets = new ArrayList<>();
@@ -295,7 +296,13 @@ public final class GatewayTransport implements Transport {
     }
     if (network != dialedNetwork) {
       dialedNetwork = network;
-      updateDialers(network);
+      hubAddresses.updateHubs(network.getGatewayKeys().hubs());
+      updateDialers();
+    }
+    if (hubAddresses.removeObsoleteAddresses(this::isConnected)) {
+      updateDialers();
+      // The next poll closes the sockets.
+      return nowMillis;
     }
     long deadlineMillis = Long.MAX_VALUE;
     for (HubDialer dialer : dialers.values()) {
@@ -309,14 +316,17 @@ public final class GatewayTransport implements Transport {
     return deadlineMillis;
   }
 
-  private void updateDialers(NetworkFile network) {
+  private boolean isConnected(InetSocketAddress address) {
+    HubDialer dialer = dialers.get(address);
+    return dialer != null && dialer.isConnected();
+  }
+
+  private void updateDialers() {
     Set<InetSocketAddress> addresses = new LinkedHashSet<>();
     for (InetSocketAddress peer : settings.peers()) {
       addresses.add(InetSocketAddress.createUnresolved(peer.getHostString(), peer.getPort()));
     }
-    for (GatewayKeys.HubEntry hub : network.getGatewayKeys().hubs()) {
-      addresses.add(InetSocketAddress.createUnresolved(hub.host(), hub.port()));
-    }
+    addresses.addAll(hubAddresses.listAddresses());
     dialers.forEach(
         (address, dialer) -> {
           if (!addresses.contains(address)) {

@@ -92,6 +92,10 @@ final class HubDialer {
     }
   }
 
+  boolean isConnected() {
+    return socket != null && socket.isOpen() && socket.connection.isEstablished();
+  }
+
   long getDeadlineMillis() {
     return socket == null && !lookup.isRunning() ? retryMillis : Long.MAX_VALUE;
   }
