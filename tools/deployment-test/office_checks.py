@@ -164,23 +164,25 @@ def check_bridge_identity(history):
 def check_bridge_order(history):
     """Between restores, the bridge follows the inbox, and repeats at most its latest message.
 
-    An alarm overtakes, and is finished once an ordinary message has followed its acceptance.
+    An alarm may arrive early: before its turn, but after a request for each earlier alarm.
     """
-    last_number, accepted_alarms, finished_alarms = 0, set(), set()
+    last_number, previous_number, alarm_statuses = 0, 0, {}
     for event in history.events:
         if event.get("fault") == "restore" and event["node"] == topology.BRIDGED_OFFICE:
-            last_number, accepted_alarms, finished_alarms = 0, set(), set()
-        elif event["kind"] == "bridge_forward" and event["message"]["alarm"]:
-            number = int(event["message"]["sequence_number"])
-            if number in finished_alarms:
-                yield f"the bridge repeats the alarm with the sequence_number {number}"
-            (accepted_alarms.add if event["status"] == 200 else accepted_alarms.discard)(number)
+            last_number, previous_number, alarm_statuses = 0, 0, {}
         elif event["kind"] == "bridge_forward":
-            finished_alarms |= accepted_alarms
             number = int(event["message"]["sequence_number"])
             if number < last_number:
                 yield f"the bridge forwards the sequence_number {number} after {last_number}"
-            last_number = number
+            if not event["message"]["alarm"]:
+                last_number = number
+            elif number not in alarm_statuses and number < max(alarm_statuses, default=0):
+                yield f"the bridge forwards the alarm {number} after the alarm {max(alarm_statuses)}"
+            elif alarm_statuses.get(number) == 200 and number != previous_number:
+                yield f"the bridge repeats the accepted alarm {number} after {previous_number}"
+            if event["message"]["alarm"]:
+                alarm_statuses[number] = event["status"]
+            previous_number = number
 
 
 def check_bridge_report(history):
