@@ -8,6 +8,6 @@
 
 **Fix.** It covers all parts. The key of a short text is unchanged.
 
-**Cost.** A long text that is first sent before the upgrade, and repeated after it, arrives twice.
+**Cost.** A long text that was first sent before the upgrade, and repeated after it, arrived twice, until [TC4](TC4.md).
 
 **Test.** `test_long_texts_with_one_id_share_no_part` in `tools/bridge-test`.

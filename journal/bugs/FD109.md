@@ -10,6 +10,6 @@
 
 A first version repeated an accepted alarm without end if the state directory's disk was full.
 
-**Cost.** Each message is listed twice. An outage that ends between a retry and its probe puts one message out of order. An alarm still waits for a request in progress, up to 30 s.
+**Cost.** Each message is listed twice. An outage that ends between a retry and its probe puts one message out of order; [TC2](TC2.md) and [TC7](TC7.md) revised the probes. An alarm still waits for a request in progress, up to 30 s.
 
 **Test.** `test_alarm_and_later_message_overtake_a_forbidden_text` and `test_alarm_overtakes_the_backlog_once` in `tools/bridge-test`.

@@ -7,6 +7,7 @@ backend, which drops a text that repeats the sender's last one within 4 s.
 import datetime
 import json
 import shutil
+import threading
 import time
 import urllib.error
 import urllib.parse
@@ -16,6 +17,7 @@ from harness import APPLICATION_PORT, BRIDGE_PORT, SPECIAL_TEXTS
 from harness import BridgeTestCase, Node, RecordingServer, open_url, wait_until
 
 DUPLICATE_WINDOW_SECONDS = 4
+REQUEST_TIMEOUT_SECONDS = 30
 
 
 class MockCourier:
@@ -23,8 +25,11 @@ class MockCourier:
         self.messages, self.requests, self.statuses, self.last_by_sender = [], [], [], {}
         self.fault = lambda text: None
         self.status_fault = lambda id, action: None
+        self.daemon_response = None
 
     def handle_request(self, path, query, headers, body):
+        if path.startswith("/v1/"):
+            return self.daemon_response if path == "/v1/messages" else (503, "{}")
         is_form = headers.get("Content-Type") == "application/x-www-form-urlencoded"
         form = dict(reversed(urllib.parse.parse_qsl(f"{body}&{query}" if is_form else query)))
         action = path.removeprefix("/c/ex/CHANNEL/")
@@ -199,6 +204,78 @@ class ForwardingTest(RapidProTestCase):
         wait_until("the repeat", lambda: [text for _, text in self.courier.requests].count("again") == 2)
         self.wait_for_cursor()
 
+    def test_accepted_number_of_another_node_skips_no_message(self):
+        self.wait_for_cursor()
+        self.bridge.kill()
+        self.send_reports(["reused number"])
+        number = self.office.call_api("inbox?limit=1")[0]["sequence_number"]
+        (self.root / f"rapidpro.state/accepted/{number:016}").write_text("0123456789abcdef")
+        self.bridge.start()
+        self.wait_for_cursor()
+        self.assertEqual(self.courier.messages, [(self.address, "reused number")])
+
+    def test_outage_after_an_accepted_alarm_holds_nothing(self):
+        self.wait_for_cursor()
+        self.bridge.kill()
+        self.send_reports(["before the alarm"])
+        alarm_text = self.send_alarm("accepted")
+        # The fifth failure is over 5 s after the first, so a probe is due.
+        self.courier.fault = lambda text: (503, "") if text != alarm_text else None
+        self.bridge.start()
+        wait_until("the failures", lambda: len(self.courier.requests) >= 6)
+        time.sleep(0.5)
+        self.assertEqual(self.office.call_api("holds?name=rapidpro"), [])
+        self.courier.fault = lambda text: None
+        self.wait_for_courier([alarm_text, "before the alarm"])
+
+    def test_outage_that_ends_during_a_slow_failure_keeps_the_order(self):
+        self.wait_for_cursor()
+        self.bridge.kill()
+        texts = ["slow 0", "slow 1", "slow 2"]
+        for text in texts:
+            self.send_reports([text])
+        failed_texts = []
+
+        def fail_slowly(text):
+            # The third request for the first text is the first during which a probe is due.
+            if failed_texts.count(texts[0]) < 3:
+                time.sleep(4)
+                failed_texts.append(text)
+                return 504, ""
+
+        self.courier.fault = fail_slowly
+        self.bridge.start()
+        self.wait_for_courier(texts)
+
+    def test_held_alarm_precedes_held_messages_after_a_restart(self):
+        self.courier.fault = lambda text: (500, "")
+        self.send_reports(["held"])
+        alarm_text = self.send_alarm("held alarm")
+        self.wait_for_cursor()
+        self.bridge.kill()
+        self.courier.fault = lambda text: None
+        self.bridge.start()
+        self.wait_for_courier([alarm_text, "held"])
+        wait_until("the release", lambda: self.office.call_api("holds?name=rapidpro") == [])
+
+    def test_hold_survives_a_cursor_that_is_set_back_and_forward(self):
+        self.courier.fault = lambda text: (400, "")
+        self.send_reports(["kept"])
+        self.wait_for_cursor()
+        number = self.office.call_api("inbox?limit=1")[0]["sequence_number"]
+        self.bridge.kill()
+        self.office.call_api("cursors", {"name": "rapidpro", "sequence_number": number - 1}, "PUT")
+        self.courier.requests.clear()
+        self.courier.fault = lambda text: (503, "")
+        self.bridge.start()
+        wait_until("the request", lambda: self.courier.requests)
+        self.bridge.kill()
+        self.office.call_api("cursors", {"name": "rapidpro", "sequence_number": number}, "PUT")
+        self.courier.fault = lambda text: None
+        self.bridge.start()
+        self.wait_for_courier(["kept"])
+        wait_until("the release", lambda: self.office.call_api("holds?name=rapidpro") == [])
+
     def wait_for_cursor(self):
         last_number = max((each["sequence_number"] for each in self.office.call_api("inbox")), default=0)
         wait_until("the cursor", lambda: [each["sequence_number"] for each in self.office.call_api("cursors")] == [last_number])
@@ -257,6 +334,47 @@ class SendingTest(RapidProTestCase):
         responses = [self.send_message(70, start + end)[1] for end in ("on Monday", "on Tuesday", "on Monday")]
         self.assertEqual(len({id for response in responses for id in response["message_ids"]}), 4)
         self.assertEqual(responses[0], responses[2])
+
+    def test_repeat_finds_the_parts_that_were_stored_one_by_one(self):
+        # Release 0.5.0 cut after the hyphen, and made one request for each part.
+        parts = ["x" * 220 + " long-", "hyphenated end"]
+        key = "bridge\nrapidpro\n71\n"
+        expected_ids = [
+            self.office.call_api("messages", {"to": "Sita", "text": text, "idempotency_key": f"{key}{index}"})["id"]
+            for index, text in enumerate(parts)
+        ]
+        self.assertEqual(self.send_message(71, "".join(parts))[1]["message_ids"], expected_ids)
+        other_ids = self.send_message(71, "".join(parts) + "ing")[1]["message_ids"]
+        self.assertEqual(len({*expected_ids, *other_ids}), 4)
+
+    def test_repeat_of_a_cancelled_message_is_rejected(self):
+        self.office.call_api("invitations", {"name": "Absent"})
+        (id,) = self.send_message(72, "withdrawn", to="Absent")[1]["message_ids"]
+        self.office.call_api("messages/cancel", {"id": id})
+        status, response = self.send_message(72, "withdrawn", to="Absent")
+        self.assertEqual((status, response["result"], response.get("code")), (409, "rejected", "message_cancelled"))
+        self.assertEqual([each["state"] for each in self.office.call_api("outbox?contact=Absent")], ["cancelled"])
+
+    def test_daemon_that_lacks_a_parameter_gives_retry(self):
+        address_path = self.office.directory / "api-address"
+        self.addCleanup(address_path.write_text, address_path.read_text())
+        error = json.dumps({"code": "malformed", "error": "unknown parameter 'texts'; expected [text]"})
+        self.addCleanup(setattr, self.courier, "daemon_response", None)
+        self.courier.daemon_response = (400, error)
+        address_path.write_text(address_path.read_text().replace(str(self.office.port), str(APPLICATION_PORT)))
+        status, response = self.send_message(73, "during the upgrade")
+        self.assertEqual((status, response["result"], response["code"]), (503, "retry", "daemon_outdated"))
+
+    def test_report_without_a_response_delays_no_other(self):
+        response_allowed, pending_ids = threading.Event(), []
+        self.addCleanup(response_allowed.set)
+        self.courier.status_fault = lambda id, action: id == 74 and (pending_ids.append(id) or not response_allowed.wait())
+        self.send_message(74, "no response")
+        wait_until("the request", lambda: pending_ids)
+        start_time = time.monotonic()
+        self.send_message(75, "prompt")
+        wait_until("the report", lambda: (75, "delivered") in self.courier.statuses)
+        self.assertLess(time.monotonic() - start_time, REQUEST_TIMEOUT_SECONDS - 5)
 
     def test_charset_does_not_apply_to_json(self):
         body = json.dumps({"to": self.address, "text": "café", "charset": "ISO-8859-1"}).encode()

@@ -56,7 +56,10 @@ public final class Bridge implements Closeable {
           new DeliveryReporter(node, settings.name(), sending, reports, log);
       server = new SendServer(sending, new MessageSender(node, settings.name(), reporter), log);
       startThread("following deliveries", reporter::storeOutcomes);
-      startThread("reporting deliveries", reporter::sendReport);
+      for (int index = 0; index < DeliveryReporter.THREADS_PER_URL; index++) {
+        startThread("reporting deliveries", () -> reporter.sendReport(true));
+        startThread("reporting failures", () -> reporter.sendReport(false));
+      }
     }
     BridgeSettings.Forwarding forwarding = settings.forwarding();
     if (forwarding != null) {

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.daemon.host.RetryTimer;
@@ -18,17 +20,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the far end, at least once, whether each of its messages was delivered. The node holds a
- * message until one thread has stored its outcome in the task, and another thread reports that. So
- * an outage of either side changes no outcome.
+ * message until one thread has stored its outcome in the task, and other threads report that. So an
+ * outage of either side changes no outcome.
  */
 public final class DeliveryReporter {
   public static final List<String> FIELD_NAMES = List.of("id", "to", "state");
+
+  /** A request without a response occupies its thread until the timeout. */
+  static final int THREADS_PER_URL = 8;
 
   /** The pause after a pass, as a multiple of its duration, which bounds the load on the node. */
   private static final int PAUSE_FACTOR = 4;
 
   /** Bounds the rate of retries during an outage of the far end. */
-  private static final long RETRY_PAUSE_MILLIS = 100;
+  private static final long RETRY_PAUSE_MILLIS = 100L * THREADS_PER_URL;
 
   private static final String DELIVERED = "delivered";
   private static final String UNCONFIRMED = "unconfirmed";
@@ -42,7 +47,12 @@ public final class DeliveryReporter {
   private final DaemonLog log;
 
   /** The tasks that have an outcome. Guarded by this, as is each change to a task. */
-  private final RetryQueue<String> dueReports = new RetryQueue<>();
+  private final RetryQueue<String> deliveredReports = new RetryQueue<>();
+
+  private final RetryQueue<String> failedReports = new RetryQueue<>();
+
+  /** The tasks with a request in progress, which the report of a resend must not overtake. */
+  private final Set<String> activeNames = new HashSet<>();
 
   DeliveryReporter(
       SharedNode node,
@@ -80,7 +90,7 @@ public final class DeliveryReporter {
     for (String name : pendingReports.listTasks()) {
       ObjectNode task = findTask(name);
       if (task != null && task.has(STATE)) {
-        queueReport(name);
+        queueReport(name, task);
       } else if (task != null) {
         storeOutcomeIfFinal(name, task);
       }
@@ -116,7 +126,7 @@ public final class DeliveryReporter {
           Route.RELEASE_MESSAGE,
           createObject().put("name", holdName).put("sequence_number", number));
     }
-    queueReport(name);
+    queueReport(name, task);
   }
 
   /** The node's state {@code delivered} covers only the members that it has sent the message to. */
@@ -130,29 +140,31 @@ public final class DeliveryReporter {
         : state;
   }
 
-  /** Sends the next report that is due, and returns whether there was one. */
-  boolean sendReport() throws IOException {
+  /** Sends the next report that is due for one URL, and returns whether there was one. */
+  boolean sendReport(boolean isDelivered) throws IOException {
+    RetryQueue<String> queue = isDelivered ? deliveredReports : failedReports;
     String name;
     ObjectNode task;
     synchronized (this) {
-      name = dueReports.findDueItem();
+      name = queue.findDueItem();
       if (name == null) {
         return false;
       }
       task = findTask(name);
-      if (task == null || !task.has(STATE)) {
-        dueReports.remove(name);
+      // The next pass queues the task again, if it has an outcome.
+      if (task == null || !task.has(STATE) || getQueue(task) != queue || !activeNames.add(name)) {
+        queue.remove(name);
         return true;
       }
+      queue.claimDueItem();
     }
-    boolean isDelivered = task.path(STATE).asText().equals(DELIVERED);
     RequestTemplate report = isDelivered ? settings.deliveredReport() : settings.failedReport();
     try {
       if (report != null) {
         report.send(task.deepCopy().retain(FIELD_NAMES));
       }
     } catch (IOException e) {
-      if (postponeReport(name)) {
+      if (postponeReport(name, task)) {
         log.logWarning(
             "%s has not accepted the report of the message %s (%s); retrying"
                 .formatted(isDelivered ? "delivered_url" : "failed_url", name, e.getMessage()));
@@ -160,22 +172,31 @@ public final class DeliveryReporter {
         RetryTimer.sleep(RETRY_PAUSE_MILLIS);
       }
       return true;
+    } catch (RuntimeException e) {
+      postponeReport(name, task);
+      throw e;
     }
     removeReport(name, task);
     return true;
   }
 
-  private synchronized void queueReport(String name) {
-    dueReports.add(name);
+  private RetryQueue<String> getQueue(ObjectNode task) {
+    return task.path(STATE).asText().equals(DELIVERED) ? deliveredReports : failedReports;
   }
 
-  private synchronized boolean postponeReport(String name) {
-    return dueReports.postpone(name);
+  private synchronized void queueReport(String name, ObjectNode task) {
+    getQueue(task).add(name);
+  }
+
+  private synchronized boolean postponeReport(String name, ObjectNode task) {
+    activeNames.remove(name);
+    return getQueue(task).postpone(name);
   }
 
   /** The far end can answer a failure with a resend, before it responds to the report. */
   private synchronized void removeReport(String name, ObjectNode reportedTask) throws IOException {
-    dueReports.remove(name);
+    activeNames.remove(name);
+    getQueue(reportedTask).remove(name);
     if (reportedTask.equals(findTask(name))) {
       pendingReports.removeTask(name);
     }

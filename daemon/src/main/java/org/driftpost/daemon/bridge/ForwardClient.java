@@ -20,25 +20,35 @@ final class ForwardClient {
   /** By sender and text, oldest first. */
   private final Map<List<String>, RecentText> recentTexts = new LinkedHashMap<>();
 
+  private long lastRequestNanos;
+
   ForwardClient(BridgeSettings.Forwarding settings) {
     this.settings = settings;
   }
 
   /** Returns null if the far end has accepted the message, and otherwise the request's failure. */
-  @Nullable IOException sendMessage(JsonNode message) throws IOException {
+  @Nullable IOException sendMessage(JsonNode message, RequestTemplate.SlowResponseHandler handler)
+      throws IOException {
     ObjectNode fields = MessageFields.convertMessage(message);
     List<String> key = List.of(fields.path("from").asText(), fields.path("text").asText());
     String id = fields.path("id").asText();
     awaitSameTextDelay(key, id);
+    long requestStartNanos = System.nanoTime();
     try {
-      settings.request().send(fields);
+      settings.request().send(fields, handler);
       return null;
     } catch (IOException e) {
       return e;
     } finally {
+      lastRequestNanos = System.nanoTime() - requestStartNanos;
       recentTexts.remove(key);
       recentTexts.put(key, new RecentText(id, System.nanoTime()));
     }
+  }
+
+  /** Returns the duration of the latest request. */
+  long getLastRequestNanos() {
+    return lastRequestNanos;
   }
 
   /**

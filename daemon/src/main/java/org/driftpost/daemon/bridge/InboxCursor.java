@@ -1,5 +1,6 @@
 package org.driftpost.daemon.bridge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,7 +8,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Route;
@@ -27,10 +30,12 @@ final class InboxCursor {
   /** The held numbers, for the operator. A number that is only here gets its hold too. */
   private final TaskDirectory rejectedMessages;
 
-  /** The accepted messages above the cursor. Losing one only repeats it. */
+  /** The accepted messages above the cursor, each with its ID. Losing one only repeats it. */
   private final TaskDirectory acceptedMessages;
 
-  private final NavigableSet<Long> acceptedNumbers;
+  /** By sequence number, which a node that is created again gives to another message. */
+  private final NavigableMap<Long, String> acceptedIds = new TreeMap<>();
+
   private long position;
 
   InboxCursor(SharedNode node, String name, Path stateDirectory) throws IOException {
@@ -38,7 +43,9 @@ final class InboxCursor {
     this.name = name;
     rejectedMessages = TaskDirectory.create(stateDirectory.resolve("rejected"));
     acceptedMessages = TaskDirectory.create(stateDirectory.resolve("accepted"));
-    acceptedNumbers = listNumbers(acceptedMessages);
+    for (long number : listNumbers(acceptedMessages)) {
+      acceptedIds.put(number, new String(acceptedMessages.readTask(formatNumber(number)), UTF_8));
+    }
   }
 
   static long getNumber(JsonNode message) {
@@ -49,22 +56,19 @@ final class InboxCursor {
     return position;
   }
 
-  /** Reads the cursor, and returns whether {@code cursor set} or a restore has moved it. */
+  /** Reads the cursor, and returns whether it is new, or another client or a restore moved it. */
   boolean reloadPosition() throws IOException {
     long previousPosition = position;
-    position = readPosition();
-    removePassedNumbers();
-    return position != previousPosition;
-  }
-
-  private long readPosition() throws IOException {
     for (JsonNode cursor : node.callDaemon(Route.LIST_CURSORS, createObject())) {
       if (cursor.path("name").asText().equals(name)) {
-        return getNumber(cursor);
+        position = getNumber(cursor);
+        removePassedNumbers();
+        return position != previousPosition;
       }
     }
     node.callDaemon(Route.SET_CURSOR, createRequest(0));
-    return 0;
+    position = 0;
+    return true;
   }
 
   /** Returns false if another client has moved the cursor, which then stays there. */
@@ -99,20 +103,24 @@ final class InboxCursor {
   }
 
   /** Returns whether the far end has accepted the message, which is above the cursor. */
-  boolean isAcceptedAhead(long number) {
-    return acceptedNumbers.contains(number);
+  boolean isAcceptedAhead(JsonNode message) {
+    return message.path("id").asText().equals(acceptedIds.get(getNumber(message)));
   }
 
   /** Call it before the cursor passes the message. {@code isNext} says that it will at once. */
   void markAccepted(JsonNode message, boolean isNext) throws IOException {
     long number = getNumber(message);
+    String id = message.path("id").asText();
+    boolean isAhead = !isNext && number > position;
     markRead(message);
+    if (isAhead) {
+      acceptedIds.put(number, id);
+    }
     if (!isNext || rejectedMessages.hasTask(formatNumber(number))) {
       releaseMessage(number);
     }
-    if (!isNext && number > position) {
-      acceptedNumbers.add(number);
-      acceptedMessages.putTask(formatNumber(number), new byte[0]);
+    if (isAhead) {
+      acceptedMessages.putTask(formatNumber(number), id.getBytes(UTF_8));
     }
   }
 
@@ -142,10 +150,8 @@ final class InboxCursor {
     NavigableSet<Long> allNumbers = new TreeSet<>(heldNumbers);
     allNumbers.addAll(listedNumbers);
     for (long number : allNumbers) {
-      if (number > position) {
-        // The cursor has moved back, and keeps the message itself.
-        releaseMessage(number);
-      } else if (!heldNumbers.contains(number) || !listedNumbers.contains(number)) {
+      // A hold above the cursor stays, since the cursor can be set forward again.
+      if (!heldNumbers.contains(number) || !listedNumbers.contains(number)) {
         tryHoldMessage(number);
       }
     }
@@ -162,9 +168,9 @@ final class InboxCursor {
   }
 
   private void removePassedNumbers() throws IOException {
-    while (!acceptedNumbers.isEmpty() && acceptedNumbers.first() <= position) {
-      acceptedMessages.removeTask(formatNumber(acceptedNumbers.first()));
-      acceptedNumbers.pollFirst();
+    while (!acceptedIds.isEmpty() && acceptedIds.firstKey() <= position) {
+      acceptedMessages.removeTask(formatNumber(acceptedIds.firstKey()));
+      acceptedIds.pollFirstEntry();
     }
   }
 

@@ -6,16 +6,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.daemon.bridge.RequestTemplate.RejectedException;
+import org.driftpost.daemon.bridge.RequestTemplate.SlowResponseHandler;
 import org.driftpost.daemon.bridge.RequestTemplate.UnreachableException;
 import org.driftpost.host.loop.DaemonLog;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hands each message of the inbox to the far end, at least once: alarms first, and the others in
- * the order of delivery. An outage keeps that order. A message that is rejected, or that fails
- * while a later one is accepted, is held and retried apart from the others.
+ * the order of delivery. A message that is rejected, or that fails both before and after a later
+ * one is accepted, is held and retried apart from the others.
  */
 final class InboxForwarder {
   private static final int PAGE_MESSAGE_COUNT = 100;
@@ -23,15 +26,20 @@ final class InboxForwarder {
   private static final long HELD_RETRY_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long RETRY_SLICE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** How long the next message must fail before later ones are tried. */
-  private static final long PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** The far end has accepted {@code number} after the {@code failure} of {@code stalledNumber}. */
+  private record AcceptedProbe(long number, long stalledNumber, @Nullable String failure) {}
 
   /** The failures of the message after the cursor. */
   private static final class Stall {
     final long number;
-    long startNanos = System.nanoTime();
+    ProbeSchedule schedule = new ProbeSchedule(System.nanoTime());
     long lastProbeNumber;
     long probeCount;
+
+    /** Of the latest request for this message: whether it was slow, and what was accepted in it. */
+    boolean wasSlow;
+
+    @Nullable Long acceptedProbeNumber;
 
     Stall(long number) {
       this.number = number;
@@ -50,6 +58,8 @@ final class InboxForwarder {
 
   private long nextScanNanos = System.nanoTime();
 
+  private boolean hasQueuedHeldAlarms;
+
   private final Deque<Long> dueHeldNumbers = new ArrayDeque<>();
   private long nextHeldRetryNanos = System.nanoTime();
 
@@ -58,8 +68,8 @@ final class InboxForwarder {
   /** Has the backoff of the stalled message. */
   private final RetryQueue<Long> stalledNumbers = new RetryQueue<>();
 
-  /** The latest accepted probe. An earlier message has lost its turn, so one failure holds it. */
-  private long acceptedProbeNumber;
+  /** An earlier message that fails in the same way is held at once. */
+  private @Nullable AcceptedProbe acceptedProbe;
 
   InboxForwarder(InboxCursor cursor, ForwardClient client, DaemonLog log) {
     this.cursor = cursor;
@@ -71,7 +81,9 @@ final class InboxForwarder {
   boolean forwardMessages() throws IOException {
     if (cursor.reloadPosition()) {
       scannedNumber = 0;
-      acceptedProbeNumber = 0;
+      acceptedProbe = null;
+      hasQueuedHeldAlarms = false;
+      dueHeldNumbers.clear();
       nextHeldRetryNanos = System.nanoTime();
       endStall();
     }
@@ -100,12 +112,9 @@ final class InboxForwarder {
   /** Returns whether the cursor may pass the message, which is the next one. */
   private boolean tryForwardNext(JsonNode message) throws IOException {
     long number = getNumber(message);
-    IOException failure = cursor.isAcceptedAhead(number) ? null : forwardMessage(message, true);
+    IOException failure = cursor.isAcceptedAhead(message) ? null : forwardNext(message);
     if (failure != null) {
-      boolean concernsMessage =
-          failure instanceof RejectedException
-              || (number < acceptedProbeNumber && !(failure instanceof UnreachableException));
-      if (!concernsMessage) {
+      if (!concernsMessage(number, failure)) {
         handleStall(number, failure);
         return false;
       }
@@ -114,10 +123,42 @@ final class InboxForwarder {
           "forward_url rejects the message %s (%s); it is kept, and retried each minute"
               .formatted(number, failure.getMessage()));
     } else if (stall != null) {
+      // If a probe was accepted, an outage had just ended.
+      acceptedProbe = null;
       log.logInfo("forwarding has resumed");
     }
     endStall();
     return true;
+  }
+
+  /**
+   * A probe breaks the order if an outage ends between the start of this request and its own. So it
+   * does not wait for a slow failure.
+   */
+  private @Nullable IOException forwardNext(JsonNode message) throws IOException {
+    Stall current = stall;
+    if (current == null || current.number != getNumber(message)) {
+      return forwardMessage(message, true, SlowResponseHandler.NONE);
+    }
+    current.wasSlow = false;
+    current.acceptedProbeNumber = null;
+    return forwardMessage(
+        message,
+        true,
+        () -> {
+          current.wasSlow = true;
+          sendProbeIfDue(current);
+        });
+  }
+
+  private boolean concernsMessage(long number, IOException failure) {
+    if (acceptedProbe == null || failure instanceof RejectedException) {
+      return failure instanceof RejectedException;
+    }
+    return !(failure instanceof UnreachableException)
+        && (number == acceptedProbe.stalledNumber()
+            || (number < acceptedProbe.number()
+                && Objects.equals(failure.getMessage(), acceptedProbe.failure())));
   }
 
   private void handleStall(long number, IOException failure) throws IOException {
@@ -132,12 +173,17 @@ final class InboxForwarder {
       stalledNumbers.add(number);
     }
     if (failure instanceof UnreachableException) {
-      current.startNanos = System.nanoTime();
+      current.schedule = new ProbeSchedule(System.nanoTime());
     }
-    if (System.nanoTime() - current.startNanos >= PROBE_DELAY_NANOS && tryProbe(current)) {
-      endStall();
-    } else {
+    current.schedule.recordFailure(client.getLastRequestNanos());
+    if (!current.wasSlow) {
+      sendProbeIfDue(current);
+    }
+    if (current.acceptedProbeNumber == null) {
       stalledNumbers.postpone(number);
+    } else {
+      // The message stays due, and its next request decides.
+      acceptedProbe = new AcceptedProbe(current.acceptedProbeNumber, number, failure.getMessage());
     }
   }
 
@@ -148,28 +194,34 @@ final class InboxForwarder {
     }
   }
 
+  /** Finds out whether the far end accepts a later message, which no status code can tell. */
+  private void sendProbeIfDue(Stall current) throws IOException {
+    JsonNode probe = current.schedule.isProbeDue(System.nanoTime()) ? findProbe(current) : null;
+    if (probe != null) {
+      current.schedule.recordProbe(System.nanoTime());
+      if (forwardOutOfOrder(probe) == null) {
+        current.acceptedProbeNumber = getNumber(probe);
+      }
+    }
+  }
+
   /**
-   * Returns whether the far end accepts a later message, which no status code can tell. Probes
-   * alternate between the following messages and the newest, so that a run of failing ones ends.
+   * Alternates between the following messages and the newest, so that a run of failing ones ends.
+   * Skips accepted ones, which say nothing about the far end's present state.
    */
-  private boolean tryProbe(Stall current) throws IOException {
-    forwardAlarmsIfDue();
-    JsonNode probe = null;
+  private @Nullable JsonNode findProbe(Stall current) throws IOException {
     if (current.probeCount++ % 2 == 1) {
       JsonNode newest = cursor.findNewestMessage();
-      probe = getNumber(newest) > current.number ? newest : null;
+      if (getNumber(newest) > current.number && !cursor.isAcceptedAhead(newest)) {
+        return newest;
+      }
     }
-    if (probe == null) {
+    JsonNode probe;
+    do {
       probe = cursor.listMessages(current.lastProbeNumber, 1).get(0);
       current.lastProbeNumber = probe == null ? current.number : getNumber(probe);
-    }
-    // An accepted message counts without a request: the order is broken already.
-    if (probe == null
-        || !(cursor.isAcceptedAhead(getNumber(probe)) || forwardMessage(probe, false) == null)) {
-      return false;
-    }
-    acceptedProbeNumber = getNumber(probe);
-    return true;
+    } while (probe != null && cursor.isAcceptedAhead(probe));
+    return probe;
   }
 
   private void forwardAlarmsIfDue() throws IOException {
@@ -186,9 +238,9 @@ final class InboxForwarder {
     for (Long number = alarms.findDueItem();
         number != null && !(hasFailed && System.nanoTime() - sliceStartNanos > RETRY_SLICE_NANOS);
         number = alarms.findDueItem()) {
-      // On a full disk, the acceptance is only in memory.
-      JsonNode alarm = cursor.isAcceptedAhead(number) ? null : cursor.findMessage(number);
-      IOException failure = alarm == null ? null : forwardMessage(alarm, false);
+      JsonNode message = cursor.findMessage(number);
+      IOException failure =
+          message != null && isPendingAlarm(message) ? forwardOutOfOrder(message) : null;
       if (failure == null) {
         alarms.remove(number);
       } else {
@@ -210,19 +262,42 @@ final class InboxForwarder {
       page = cursor.listMessages(scannedNumber, PAGE_MESSAGE_COUNT);
       for (JsonNode message : page) {
         scannedNumber = getNumber(message);
-        if (message.path("alarm").asBoolean() && !cursor.isAcceptedAhead(scannedNumber)) {
+        if (isPendingAlarm(message)) {
           alarms.add(scannedNumber);
         }
       }
     } while (page.size() == PAGE_MESSAGE_COUNT);
   }
 
+  private void queueHeldAlarms(NavigableSet<Long> heldNumbers) throws IOException {
+    for (Long next = heldNumbers.higher(0L); next != null; ) {
+      long lastNumber = next;
+      for (JsonNode message : cursor.listMessages(next - 1, PAGE_MESSAGE_COUNT)) {
+        lastNumber = getNumber(message);
+        if (heldNumbers.contains(lastNumber) && isPendingAlarm(message)) {
+          alarms.add(lastNumber);
+        }
+      }
+      next = heldNumbers.higher(lastNumber);
+    }
+    hasQueuedHeldAlarms = true;
+  }
+
+  private boolean isPendingAlarm(JsonNode message) {
+    return message.path("alarm").asBoolean() && !cursor.isAcceptedAhead(message);
+  }
+
   /** Works for a bounded time, so that many held messages do not delay a new one. */
   private void retryHeldMessages() throws IOException {
     long sliceStartNanos = System.nanoTime();
     if (dueHeldNumbers.isEmpty() && sliceStartNanos - nextHeldRetryNanos >= 0) {
-      dueHeldNumbers.addAll(cursor.loadHeldNumbers());
+      NavigableSet<Long> heldNumbers = cursor.loadHeldNumbers();
+      if (!hasQueuedHeldAlarms) {
+        queueHeldAlarms(heldNumbers);
+      }
+      dueHeldNumbers.addAll(heldNumbers);
       nextHeldRetryNanos = sliceStartNanos + HELD_RETRY_INTERVAL_NANOS;
+      forwardAlarms();
     }
     while (!dueHeldNumbers.isEmpty() && System.nanoTime() - sliceStartNanos < RETRY_SLICE_NANOS) {
       long number = dueHeldNumbers.remove();
@@ -231,16 +306,20 @@ final class InboxForwarder {
         log.logInfo("gave up the rejected message " + number + ", which has left the inbox");
         cursor.releaseMessage(number);
       } else if (number <= cursor.getPosition()) {
-        forwardMessage(message, false);
+        forwardOutOfOrder(message);
       }
       nextHeldRetryNanos = System.nanoTime() + HELD_RETRY_INTERVAL_NANOS;
     }
   }
 
+  private @Nullable IOException forwardOutOfOrder(JsonNode message) throws IOException {
+    return forwardMessage(message, false, SlowResponseHandler.NONE);
+  }
+
   /** Returns null once the acceptance is stored, and otherwise the request's failure. */
-  private @Nullable IOException forwardMessage(JsonNode message, boolean isNext)
-      throws IOException {
-    IOException failure = client.sendMessage(message);
+  private @Nullable IOException forwardMessage(
+      JsonNode message, boolean isNext, SlowResponseHandler handler) throws IOException {
+    IOException failure = client.sendMessage(message, handler);
     if (failure == null) {
       cursor.markAccepted(message, isNext);
       if (message.path("alarm").asBoolean()) {

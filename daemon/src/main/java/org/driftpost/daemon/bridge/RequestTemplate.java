@@ -47,6 +47,7 @@ public record RequestTemplate(
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)localhost|127(\\.\\d+){3}|\\[::1\\]");
   private static final int TIMEOUT_MILLIS = 30_000;
+  private static final int SLOW_RESPONSE_MILLIS = 1000;
   private static final int MAX_RESPONSE_BYTES = 16 * 1024;
 
   /** These usually concern one message only. Any other failure may be an outage. */
@@ -60,6 +61,13 @@ public record RequestTemplate(
             thread.setDaemon(true);
             return thread;
           });
+
+  /** Runs on the caller's thread, while a request has had no response for a second. */
+  interface SlowResponseHandler {
+    SlowResponseHandler NONE = () -> {};
+
+    void handleSlowResponse() throws IOException;
+  }
 
   public enum Method {
     GET,
@@ -145,11 +153,16 @@ public record RequestTemplate(
 
   /** Returns once the far end has accepted the request. No exception's text holds a field. */
   void send(JsonNode fields) throws IOException {
-    send(fields, TIMEOUT_MILLIS);
+    send(fields, SlowResponseHandler.NONE);
+  }
+
+  void send(JsonNode fields, SlowResponseHandler handler) throws IOException {
+    send(fields, TIMEOUT_MILLIS, handler);
   }
 
   /** {@code timeoutMillis} bounds the whole request. */
-  void send(JsonNode fields, int timeoutMillis) throws IOException {
+  void send(JsonNode fields, int timeoutMillis, SlowResponseHandler handler) throws IOException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     HttpURLConnection connection = createConnection(fields);
     connection.setConnectTimeout(timeoutMillis);
     connection.setReadTimeout(timeoutMillis);
@@ -160,7 +173,12 @@ public record RequestTemplate(
               return null;
             });
     try {
-      exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
+      try {
+        exchange.get(Math.min(timeoutMillis, SLOW_RESPONSE_MILLIS), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        handler.handleSlowResponse();
+        exchange.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      }
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException cause
           ? cause

@@ -48,6 +48,11 @@ final class RetryQueue<T> {
     return first != null && first.dueNanos() <= getElapsedNanos() ? first.item() : null;
   }
 
+  /** Hides the item that {@link #findDueItem} has just returned, until {@link #postpone}. */
+  void claimDueItem() {
+    queue.remove();
+  }
+
   /** Doubles the item's delay, and returns whether this is its first failure. */
   boolean postpone(T item) {
     Entry<T> entry = entries.get(item);

@@ -40,7 +40,13 @@ final class SendServer implements Closeable {
 
   /** The node's refusals that a later repeat would meet too. */
   private static final Set<String> FINAL_REFUSALS =
-      Set.of("unknown_contact", "contact_blocked", "text_blank", "urgent_limit", "resend_too_late");
+      Set.of(
+          "unknown_contact",
+          "contact_blocked",
+          "text_blank",
+          "urgent_limit",
+          "resend_too_late",
+          "message_cancelled");
 
   private final Server server = new Server(new QueuedThreadPool(MAX_THREAD_COUNT, 2));
   private final byte[] secret;

@@ -4,6 +4,7 @@ import java.text.BreakIterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToIntBiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.driftpost.core.channel.api.Messenger;
@@ -15,21 +16,46 @@ final class TextSplitter {
   private static final Pattern GRAPHEME_CLUSTER = Pattern.compile("\\X");
   private static final Pattern ASCII_PAIR = Pattern.compile("[!-~]{2}");
 
+  /** Each takes a text and the longest prefix that fits. A later one tends to need fewer parts. */
+  private static final List<ToIntBiFunction<String, Integer>> CUT_FINDERS =
+      List.of(
+          TextSplitter::findCutBetweenWords,
+          TextSplitter::findCutInLongWord,
+          TextSplitter::findCutAtLineBreak);
+
   private TextSplitter() {}
 
   /** Cuts between words where possible. Only white space at a cut can be lost. */
   static List<String> splitText(String text, int maxPartCount) {
+    for (ToIntBiFunction<String, Integer> cutFinder : CUT_FINDERS) {
+      List<String> parts = trySplitText(text, maxPartCount, cutFinder);
+      if (!parts.isEmpty()) {
+        return parts;
+      }
+    }
+    throw new ApiError(
+        413,
+        "text_too_long",
+        "the text exceeds %s messages of %s bytes"
+            .formatted(maxPartCount, Messenger.MAX_MESSAGE_BYTES));
+  }
+
+  /** Returns the parts that release 0.5.0 has stored for {@code text}, or none if it refused it. */
+  static List<String> splitAtLineBreaks(String text, int maxPartCount) {
+    return trySplitText(text, maxPartCount, TextSplitter::findCutAtLineBreak);
+  }
+
+  /** Returns no parts if {@code text} needs more than {@code maxPartCount}. */
+  private static List<String> trySplitText(
+      String text, int maxPartCount, ToIntBiFunction<String, Integer> cutFinder) {
     List<String> parts = new ArrayList<>();
     for (String rest = text; parts.isEmpty() || !MessageText.isBlank(rest); ) {
       if (parts.size() == maxPartCount) {
-        throw new ApiError(
-            413,
-            "text_too_long",
-            "the text exceeds %s messages of %s bytes"
-                .formatted(maxPartCount, Messenger.MAX_MESSAGE_BYTES));
+        return List.of();
       }
       rest = fitsMessage(rest) ? rest : stripLeadingBlanks(rest);
-      int length = findPartLength(rest);
+      int length =
+          fitsMessage(rest) ? rest.length() : cutFinder.applyAsInt(rest, findMaxLength(rest));
       parts.add(rest.substring(0, length));
       rest = rest.substring(length);
     }
@@ -44,14 +70,15 @@ final class TextSplitter {
     return text.substring(start);
   }
 
-  private static int findPartLength(String text) {
-    if (fitsMessage(text)) {
-      return text.length();
-    }
+  private static int findMaxLength(String text) {
     int maxLength = 0;
     while (fitsMessage(text.substring(0, text.offsetByCodePoints(maxLength, 1)))) {
       maxLength = text.offsetByCodePoints(maxLength, 1);
     }
+    return maxLength;
+  }
+
+  private static int findCutBetweenWords(String text, int maxLength) {
     int wordStart = maxLength;
     int wordEnd = maxLength;
     while (wordStart > 0 && !Character.isWhitespace(text.charAt(wordStart - 1))) {
@@ -86,6 +113,21 @@ final class TextSplitter {
       }
     }
     return lineEnd > maxLength / 2 ? lineEnd : clusterEnd > maxLength / 2 ? clusterEnd : maxLength;
+  }
+
+  /** May cut inside a token. It identifies stored parts, so it must not change. */
+  private static int findCutAtLineBreak(String text, int maxLength) {
+    for (BreakIterator boundaries :
+        List.of(
+            BreakIterator.getLineInstance(Locale.ROOT),
+            BreakIterator.getCharacterInstance(Locale.ROOT))) {
+      boundaries.setText(text);
+      int length = boundaries.isBoundary(maxLength) ? maxLength : boundaries.preceding(maxLength);
+      if (length > maxLength / 2) {
+        return length;
+      }
+    }
+    return maxLength;
   }
 
   private static boolean fitsMessage(String text) {

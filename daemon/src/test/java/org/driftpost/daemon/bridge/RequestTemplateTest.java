@@ -111,7 +111,8 @@ class RequestTemplateTest {
     RequestTemplate template =
         new RequestTemplate(Method.POST, url + "endless", List.of(), null, "Stored.");
 
-    assertThatThrownBy(() -> template.send(FIELDS, 500)).isInstanceOf(SocketTimeoutException.class);
+    assertThatThrownBy(() -> template.send(FIELDS, 500, RequestTemplate.SlowResponseHandler.NONE))
+        .isInstanceOf(SocketTimeoutException.class);
   }
 
   @Test

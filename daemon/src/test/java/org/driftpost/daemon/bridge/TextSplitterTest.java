@@ -34,6 +34,18 @@ class TextSplitterTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"漢", "あ", "ab-"})
+  void linesThatEachFillHalfAMessageShareParts(String unit) {
+    String line = unit;
+    while (MessageText.encode(line).length <= Messenger.MAX_MESSAGE_BYTES / 2) {
+      line += unit;
+    }
+    String text = (line + "\n").repeat(11);
+
+    assertThat(String.join("", TextSplitter.splitText(text, 10))).isEqualToIgnoringNewLines(text);
+  }
+
   @Test
   void emojiSequenceStaysWhole() {
     String nurse = "\ud83d\udc69\ud83c\udffd\u200d\u2695\ufe0f";

@@ -77,14 +77,19 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
     if (recipients.isEmpty()) {
       recipients.add(getRecipient());
     }
+    List<String> previousTexts = key == null ? List.of() : findPreviousTexts(recipients, key);
+    List<String> sentTexts = previousTexts.isEmpty() ? texts : previousTexts;
+    // The key covers all texts, since another request with that key can share one of them.
+    String keySuffix =
+        previousTexts.isEmpty() && texts.size() > 1 ? "\0" + String.join("\0", texts) : "";
     ArrayNode parts = Json.createArray();
     messenger.runAsOneMessage(
         () -> {
-          for (int index = 0; index < texts.size(); index++) {
+          for (int index = 0; index < sentTexts.size(); index++) {
             String textKey =
-                key != null && parameters.has("texts") ? getPartKey(key, texts, index) : key;
+                key != null && parameters.has("texts") ? getPartKey(key, index) + keySuffix : key;
             for (Contact recipient : recipients) {
-              parts.add(sendTo(recipient, texts.get(index), ttlSeconds, textKey));
+              parts.add(sendTo(recipient, sentTexts.get(index), ttlSeconds, textKey));
             }
           }
           if (parameters.has("hold")) {
@@ -116,9 +121,28 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
     return texts;
   }
 
-  /** Covers all {@code texts}, since another request with {@code key} can share one of them. */
-  private static String getPartKey(String key, List<String> texts, int index) {
-    return key + "\n" + index + (texts.size() == 1 ? "" : "\0" + String.join("\0", texts));
+  /**
+   * Returns {@code previous_texts} if the outbox has each of them from a request of its own, as the
+   * bridge of release 0.5.0 made them, and otherwise none.
+   */
+  private List<String> findPreviousTexts(List<Contact> recipients, String key) {
+    if (!parameters.has("texts") || !parameters.has("previous_texts")) {
+      return List.of();
+    }
+    List<String> texts = parameters.getTexts("previous_texts");
+    for (int index = 0; index < texts.size(); index++) {
+      for (Contact contact : recipients) {
+        if (findKeyedMessage(messenger, contact, getPartKey(key, index), texts.get(index))
+            == null) {
+          return List.of();
+        }
+      }
+    }
+    return texts;
+  }
+
+  private static String getPartKey(String key, int index) {
+    return key + "\n" + index;
   }
 
   private Contact getRecipient() {

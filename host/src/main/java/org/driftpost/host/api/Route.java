@@ -47,7 +47,7 @@ public enum Route {
   SEND_MESSAGE(
       PAGE,
       "POST /v1/messages",
-      "to contact_id staff_id address text texts hold ttl_seconds idempotency_key urgent alarm latitude longitude"),
+      "to contact_id staff_id address text texts previous_texts hold ttl_seconds idempotency_key urgent alarm latitude longitude"),
   ACKNOWLEDGE_ALARM(PAGE, "POST /v1/messages/acknowledge", "id"),
   LIST_ALARMS(PAGE, "GET /v1/alarms", "limit before"),
   RAISE_ALARM(
