@@ -2,7 +2,7 @@
 
 ## Problem
 
-Five finds of one round had one of two causes: something was erased by a date that uptime had not confirmed, or a stored time waited for a date that had been corrected.
+Five finds in 0.5.0 had one of two causes: something was erased by a date that uptime had not confirmed, or a stored time waited for a date that had been corrected.
 Every call in `core` of a clock's getter was therefore read, with two questions: what does a jump ahead destroy, and what still waits after the correction?
 
 ## Result

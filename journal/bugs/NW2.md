@@ -1,6 +1,6 @@
 # A missed key rotation was never returned
 
-- **Found by:** the developer, while fixing AD1
+- **Found by:** a reading of the code for [AD1](AD1.md)
 - **Symptom:** After `--rotate-key` and a restore, phones went back to the old keys, while a relay that had the rotation switched and refused them all. Nothing asked for a merge, and the phones of a removed village kept working.
 - **Cause:** A rotation by itself revoked no number, so phones discarded its file.
 - **Fix:** Section 6 lists a derived number for each rotation.

@@ -1,6 +1,6 @@
 # TA4, TA7, TA9, TA10: the new keys and sheet rules changed what 0.5.0 had stored
 
-**Found by.** The tester of the fixes of [HI3](HI3.md) and [FD114](FD114.md). The first three were their regressions, and no test had started from rows that 0.5.0 wrote.
+**Found by.** The tester of the fixes of [HI3](HI3.md) and [FD114](FD114.md). The first three were their regressions, and no test had started from rows that 0.5.0 wrote. The tester of offices found TA7 and TA9 too, as TO1 and TO7.
 
 | ID | Symptom | Cause | Fix |
 |---|---|---|---|
