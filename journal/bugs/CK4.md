@@ -12,4 +12,4 @@
 
 **Test.** `WithdrawnDateTest.messageAfterARestoreFollowsOneFromALateDate` is expected to fail. In a simulated run with restores, a phone writes no message while its date is wrong.
 
-Seeds 2000000000340 and 2000000000631 show the same wrong order without a restore. Their authors have deleted the late message. By the code, a send stores only the stream's number and not its second, so a restart then forgets the late key too.
+Seeds 2000000000340, 2000000000631 and 2000007010371 show the same wrong order without a restore. Their authors have deleted the late message. By the code, a send stores only the stream's number and not its second, so a restart then forgets the late key too.

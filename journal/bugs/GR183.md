@@ -22,6 +22,7 @@ That segment lacks the deleted text, so the parity holds nothing of it. The list
 
 **Options.** Skipping the parity files would hide a stale checkpoint, which can reveal erased bytes. Texts with a hash of their index would make such a match improbable and keep the check as strict.
 That changes the record sizes in every seed, including those of the regression tests, so it was not done before 0.5.0.
+Seed 2000007002356 shows it again in a diagonal parity, where the bytes around `<text 1>` are those of the undeleted `<text 0>`.
 
 ## A restored introducer's lost Bind remains a head
 

@@ -8,7 +8,7 @@
 
 **Fix.** The members join the next part, and stay in the full one for the 14 days that a message can live. A header flag closes it to new messages. A member that awaits a device in a full log also creates the next part.
 
-**Cost.** A phone with 0.5.0 ignores the flag: for 14 days it can write to the full team, which lacks the newcomers. A program must change to `NAME (2)`, as before.
+**Cost.** A phone with 0.5.0 ignores the flag: for 14 days it can write to the full team, which lacks the newcomers, and then sees `delivered` (TO6, by the tester of offices). A program must change to `NAME (2)`, as before.
 
 **Rejected.** Only delaying the removal ends as many messages, since new ones are written until then.
 

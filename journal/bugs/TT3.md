@@ -6,8 +6,10 @@
 
 **Cause.** The fix of [HI9](HI9.md) gave every message from the withdrawn date its whole TTL again.
 
-**Fix.** The clock keeps its reading from before a step back, also across a restart. A message that had expired by that reading is dated back as expired.
+**Fix.** The clock keeps its eviction times from before a step back, also if the step is at a restart. A message that had expired by them is dated back as expired.
 
-**Cost.** A message also stays expired if only a second jump ahead had ended it; its sender sees that, and can resend it.
+**Failed attempt.** The wall clock's last reading alone ended messages that only a second jump had expired, which `PowerOffTest` showed.
+
+**Cost.** A message that has expired in downtime under the wrong date, or within about an hour before the correction, is still sent.
 
 **Test.** `WithdrawnDateTest.messageThatHasExpiredUnderALateDateStaysExpired`.

@@ -1,6 +1,7 @@
 package org.driftpost.core.time;
 
 import java.nio.ByteBuffer;
+import java.util.function.LongUnaryOperator;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.store.RecordStore;
@@ -50,7 +51,7 @@ public final class NodeClock {
   private long wallMillis;
   private long monotonicMillis;
   private long ownerConfirmedSeconds;
-  private long withdrawnWallMillis;
+  private LongUnaryOperator withdrawnEvictionTimes = lifetimeSeconds -> 0;
 
   /** The part of the confirmed time that came from a lead, which a correction may take back. */
   private long revocableMillis;
@@ -103,14 +104,26 @@ public final class NodeClock {
     return correctionCount;
   }
 
-  /** Returns the wall clock's reading before its latest step back since the last run, or 0. */
-  public long getWithdrawnWallSeconds() {
-    return withdrawnWallMillis / 1000;
+  /**
+   * Returns {@link #getEvictionSeconds} as it was before the wall clock's latest step back since
+   * the last run, or 0 without such a step.
+   */
+  public long getWithdrawnEvictionSeconds(long lifetimeSeconds) {
+    return withdrawnEvictionTimes.applyAsLong(lifetimeSeconds);
   }
 
+  /** Precedes the changes that follow from the new reading. */
   private void recordBackwardStep(long previousWallMillis) {
     if (wallMillis < previousWallMillis - BACKWARD_TOLERANCE_SECONDS * 1000) {
-      withdrawnWallMillis = previousWallMillis;
+      PendingLeads previousLeads = leads.copy();
+      long previousConfirmedMillis = confirmedMillis;
+      withdrawnEvictionTimes =
+          lifetimeSeconds ->
+              Math.min(
+                      previousWallMillis,
+                      previousConfirmedMillis
+                          + previousLeads.getOffsetMillis(lifetimeSeconds * 1000))
+                  / 1000;
     }
   }
 
@@ -305,12 +318,12 @@ public final class NodeClock {
     }
     revocableMillis = record.getLong();
     long wallElapsedMillis = wallMillis - record.getLong();
-    recordBackwardStep(wallMillis - wallElapsedMillis);
     long elapsedMillis = monotonicMillis - record.getLong();
     if (version > 1) {
       revocableDowntimeMillis = version > 2 ? record.getLong() : revocableMillis;
       leads.decode(record);
     }
+    recordBackwardStep(wallMillis - wallElapsedMillis);
     // If both clocks advanced alike, only the process restarted, and the interval was uptime.
     if (elapsedMillis > 0 && Math.abs(wallElapsedMillis - elapsedMillis) <= JITTER_MILLIS) {
       monotonicMillis -= elapsedMillis;

@@ -52,6 +52,14 @@ final class PendingLeads {
   private long totalMillis;
   private long downtimeMillis;
 
+  PendingLeads copy() {
+    PendingLeads copy = new PendingLeads();
+    copy.uptimeMillis = uptimeMillis;
+    parts.forEach(copy::addPart);
+    copy.confirmedParts.addAll(confirmedParts);
+    return copy;
+  }
+
   long getTotalMillis() {
     return totalMillis;
   }

@@ -197,6 +197,25 @@ class OfficeTransferTest extends OfficeFixture {
     assertThat(describeInbox(chet)).isEmpty();
   }
 
+  @Test
+  void memberOfAWorkersOwnTeamLearnsOfADepartureAndOfTheReturn() {
+    TestEndpoint chet = hire("Chet", "Blue", "asha");
+    settle();
+    asha.getMessenger().createGroup("group", List.of("Bina", "Chet"), false);
+    settle();
+    List.of(bina, chet).forEach(GroupFixture::acceptGroup);
+    settle();
+
+    removeRow(north, "chet");
+    settle();
+    assertThat(bina.getContact("Chet").problem()).isEqualTo(Contact.Problem.DEPARTED);
+
+    putRows(north, createRow("Chet", "Blue", "asha"));
+    scanCard(chet, north, "chet");
+    settle();
+    assertThat(bina.getContact("Chet").problem()).isNull();
+  }
+
   private void moveToSeparateTeams() {
     removeBoth(north);
     addAtSouth(asha, "Asha", "Blue");

@@ -64,7 +64,18 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
 
   /** Returns whether an office has removed the contact from its staff, and no other has it. */
   boolean hasDeparted(ContactRecord contact) {
-    return contact.origin != null && listHolds(contact).stream().anyMatch(this::isDeparture);
+    Fact origin = contact.origin;
+    return origin != null
+        && listHolds(contact).stream()
+            .anyMatch(hold -> isDeparture(hold) || isForwardedDeparture(hold, origin));
+  }
+
+  /** Only the workers' own team from which a contact has its device can say that it has left. */
+  private boolean isForwardedDeparture(Fact hold, Fact origin) {
+    return hold.getKind() == Fact.Kind.SUSPEND
+        && hold.getEndSeconds() != 0
+        && hold.getLog().equals(origin.getLog())
+        && !claimsOfficeRole(hold.getLog().issuerId());
   }
 
   /** Returns whether {@code fact} retires the device of a worker whose row is removed. */

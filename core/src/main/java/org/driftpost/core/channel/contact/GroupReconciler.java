@@ -224,6 +224,9 @@ record GroupReconciler(
             member, getContactState(group, member, contact), identity.getIncarnation());
     if (change == RosterChange.RETIRE) {
       signer.retire(issuer, subject, contact, getActiveDeviceId(member));
+    } else if (!group.isManaged && !group.isList && lacksDeparture(member, contact)) {
+      signer.suspend(issuer.setEndSeconds(clock.getNowSeconds()), subject, contact);
+      issuer.setEndSeconds(0);
     } else if (change == RosterChange.SUSPEND) {
       signer.suspend(issuer, subject, contact);
     } else if (change == RosterChange.BIND
@@ -233,6 +236,18 @@ record GroupReconciler(
       return false;
     }
     return true;
+  }
+
+  /** A Suspend with a time tells the members that an office has removed the worker. */
+  private boolean lacksDeparture(Member member, ContactRecord contact) {
+    return member.isPresent()
+        && member.getHeads().stream()
+            .allMatch(
+                head ->
+                    head.getDeviceId() == contact.deviceId
+                        && head.getEndSeconds() == 0
+                        && !head.isProvisional())
+        && rules.listHolds(contact).stream().anyMatch(rules::isDeparture);
   }
 
   private ContactState getContactState(GroupRecord group, Member member, ContactRecord contact) {

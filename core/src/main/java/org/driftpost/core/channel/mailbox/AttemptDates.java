@@ -58,9 +58,10 @@ final class AttemptDates {
         if (entry.getHeader().sequence() == 0 && isInFuture(entry.getHeader().writtenSeconds())) {
           correctTeamOrder(entry, keysByTeam);
         }
-        // A message that has expired under the withdrawn date stays expired.
+        // A message whose TTL has passed in uptime under the withdrawn date stays expired.
         Attempt attempt = entry.getLatest();
-        boolean hasExpired = attempt.expirySeconds() <= clock.getWithdrawnWallSeconds();
+        boolean hasExpired =
+            attempt.expirySeconds() <= clock.getWithdrawnEvictionSeconds(attempt.getTtlSeconds());
         correctDate(entry, nowSeconds - (hasExpired ? attempt.getTtlSeconds() : 0));
       }
     }
