@@ -8,10 +8,13 @@ import java.io.IOException;
 import java.util.List;
 import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.AlarmSpace.Access;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +50,28 @@ class FullDiskAlarmTest {
     passEnvelopes(clinic, nurse, usesCarrier);
 
     assertThat(nurse.node.getMessenger().findSentMessage(id).acknowledgedCount()).isOne();
+    assertThat(nurse.storage.getWidestAlarmAccess()).isEqualTo(Access.ALL);
+    assertThat(clinic.storage.getWidestAlarmAccess()).isEqualTo(Access.INCOMING);
+  }
+
+  @Test
+  void erasureWaitsForDiskSpaceAndLeavesTheAlarmSpace() throws IOException {
+    network.connect(nurse, "nurse", clinic, "clinic");
+    nurse.send("clinic", "to be erased");
+    network.meet(nurse, clinic);
+    long id = clinic.node.getMessenger().listInbox(null, 9).get(0).id();
+    fillDisk(clinic);
+    // The mock counts its blocks as free, so they must be too few for the erasure's copy.
+    clinic.storage.setAlarmReserveBytes(2000);
+
+    assertThatThrownBy(() -> clinic.node.getMessenger().deleteMessage(id))
+        .isInstanceOf(StorageException.class)
+        .hasMessageContaining("too full to erase");
+    assertThat(clinic.storage.getAlarmSpace().getPreallocatedBytes("")).isGreaterThan(1000);
+
+    clinic.storage.setLimitBytes(Long.MAX_VALUE / 2);
+    clinic.node.runDueTasks();
+    assertThat(clinic.storage.containsBytes("to be erased".getBytes(UTF_8))).isFalse();
   }
 
   private void passEnvelopes(TestDevice sender, TestDevice recipient, boolean usesCarrier) {

@@ -161,6 +161,54 @@ class StoredRecordTest {
     assertThat(alice.receiveTexts()).containsExactly("after the damage");
   }
 
+  @Test
+  void firstCommitRaisesTheNodeVersionOfRelease050() {
+    createRecords();
+    MemoryStorage storage = changeFirstRecord(RecordType.NODE, body -> new byte[] {2, body[1]});
+
+    Node node = openNode(storage);
+    assertThat(node.getMessenger().listInbox(null, 9)).hasSize(1);
+    assertThat(readNodeVersion(storage)).isEqualTo(2);
+
+    node.getMessenger().send("bob", new byte[] {1}, 3600, null);
+    assertThat(readNodeVersion(storage)).isEqualTo(3);
+    assertThat(readNodeVersion(alice.storage)).isEqualTo(3);
+  }
+
+  private static int readNodeVersion(MemoryStorage storage) {
+    return RecordStore.open(storage.copy(), NodeListener.NONE)
+        .readSingle(RecordType.NODE, body -> body[0])
+        .orElseThrow();
+  }
+
+  @Test
+  void nodeWithLostRecordsIsReadableOnAFullDiskAndRespondsOnceItHasSpace() throws IOException {
+    network.connect(alice, "alice", bob, "bob");
+    bob.send("alice", "received");
+    network.meet(alice, bob);
+    String segment =
+        alice.storage.listFiles().stream()
+            .filter(name -> name.startsWith("v1-"))
+            .reduce((first, last) -> last)
+            .orElseThrow();
+    long recordPosition = alice.storage.getSize(segment) + 80;
+    alice.node.getMessenger().createInvitation("damaged");
+    alice.node.getMessenger().createInvitation("intact");
+    MemoryStorage storage = alice.storage.copy();
+    storage.deleteParity();
+    storage.corruptByte(segment, (int) recordPosition);
+    storage.setLimitBytes(0);
+
+    Node node = openNode(storage);
+    assertThat(node.getMessenger().listInbox(null, 9)).hasSize(1);
+    storage.setLimitBytes(Long.MAX_VALUE);
+    assertThatThrownBy(() -> node.getMessenger().createInvitation("early"))
+        .isInstanceOf(StorageException.class);
+
+    assertThat(node.getMessenger().getRestoreSeconds()).isPositive();
+    node.getMessenger().createInvitation("early");
+  }
+
   private void createRecords() {
     bob.node
         .getMessenger()

@@ -115,6 +115,34 @@ class BackupTest {
   }
 
   @Test
+  void restoreReportsDamageThatTheExportHasCompacted() throws IOException {
+    TestNode node = TestNode.create(root, "a");
+    node.run("invite", "create", "ben");
+    Path segment;
+    try (Stream<Path> paths = Files.list(node.directory().resolve("store"))) {
+      segment =
+          paths.filter(path -> path.getFileName().toString().startsWith("v1-")).findAny().get();
+    }
+    byte[] content = Files.readAllBytes(segment);
+    Arrays.fill(content, content.length - 100, content.length, (byte) 1);
+    Files.write(segment, content);
+    try (Stream<Path> paths = Files.list(segment.resolveSibling("."))) {
+      for (Path path : paths.toList()) {
+        if (path.getFileName().toString().matches("(parity|diagonal)-.*")) {
+          Files.delete(path);
+        }
+      }
+    }
+    String passphrase = writePassphrase("passphrase");
+    String backup = root.resolve("backup").toString();
+    node.tryRun("backup", "export", backup, passphrase);
+    TestNode restored = new TestNode(root.resolve("restored"));
+
+    assertThat(restored.tryRun("backup", "restore", backup, passphrase).err())
+        .contains("was damaged when this backup was made");
+  }
+
+  @Test
   void fileThatIsNoBackupCreatesNoNode() throws IOException {
     TestNode node = new TestNode(root.resolve("a"));
     Path file = Files.writeString(root.resolve("file"), "hello");

@@ -103,6 +103,7 @@ public final class LoadedNode implements EncounterHost {
     this.records = records;
     enforceCapacity(storage, records);
     role = NodeRecords.readRole(records);
+    NodeRecords.raiseVersionInNextCommit(records, role);
     network = StoredNetwork.read(records).applyRevocations(MissedNetwork.read(records));
     releases.setRelease(network.getAppRelease());
     preferences = Preferences.load(records);
@@ -170,7 +171,7 @@ public final class LoadedNode implements EncounterHost {
     relayLinks = new RelayLinks(parts, storage);
     encounters = new EncounterTable(platform.clock(), role == Role.PHONE);
     stateSavedMillis = platform.clock().getMonotonicMillis();
-    if (records.isRollbackPossible()) {
+    if (records.isRollbackPossible() && !records.rejectsCommits()) {
       // A lost deduplication entry or address index has the same effect as an old disk.
       endpoint.handleRestore();
       commit();

@@ -16,7 +16,11 @@ public interface AlarmSpace {
 
     /** Those for incoming alarms, since no encounter gets as far without its small commits. */
     INCOMING,
-    ALL
+    ALL;
+
+    public Access getUnion(Access other) {
+      return compareTo(other) >= 0 ? this : other;
+    }
   }
 
   /** Returns whether a file can still move into owned blocks. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.driftpost.core.platform.AlarmSpace;
 
 /** Deletes segments after copying what is still needed. It sees committed records only. */
 final class Compactor {
@@ -182,9 +183,28 @@ final class Compactor {
     }
   }
 
-  void eraseDeadSecrets() throws IOException {
+  /** Returns whether the log owns blocks for alarms, and the disk has no others for an erasure. */
+  boolean doesErasureNeedAlarmSpace() throws IOException {
+    AlarmSpace space = segments.storage.getAlarmSpace();
+    if (!space.isAvailable(AlarmSpace.Access.INCOMING)
+        && space.getPreallocatedBytes(segments.getHead().name) == 0) {
+      return false;
+    }
+    int copyBytes = 0;
+    for (Segment segment : listSegmentsToErase()) {
+      copyBytes = Math.max(copyBytes, getCompactionBytes(segment));
+    }
+    return !reserve.hasFreeBytes(copyBytes);
+  }
+
+  private List<Segment> listSegmentsToErase() {
     List<Segment> selected = new ArrayList<>(segments.getAll());
     selected.removeIf(segment -> !segment.hasDeadSecrets && !segment.damaged);
+    return selected;
+  }
+
+  void eraseDeadSecrets() throws IOException {
+    List<Segment> selected = listSegmentsToErase();
     // The head goes first, or the copies from the other segments would be copied again.
     if (selected.remove(segments.getHead())) {
       selected.add(0, segments.getHead());

@@ -58,6 +58,7 @@ final class LogWriter {
   private boolean needsSeal;
 
   private Purpose purpose = Purpose.CHANGES;
+  private Access alarmAccess = Access.NONE;
 
   /** False for ordinary changes that would leave too little of the reserve for a compaction. */
   private boolean mayUseReserve;
@@ -91,7 +92,12 @@ final class LogWriter {
   }
 
   void beginCommit(long expectedBytes, Purpose purpose) {
+    beginCommit(expectedBytes, purpose, Access.NONE);
+  }
+
+  void beginCommit(long expectedBytes, Purpose purpose, Access alarmAccess) {
     this.purpose = purpose;
+    this.alarmAccess = alarmAccess;
     mayUseReserve =
         purpose != Purpose.CHANGES
             || expectedBytes
@@ -261,7 +267,7 @@ final class LogWriter {
     AlarmSpace space = storage.getAlarmSpace();
     return sizeBytes <= budget.maxSegmentBytes
         && (sizeBytes <= head.sizeBytes + space.getPreallocatedBytes(head.name)
-            || (purpose == Purpose.ALARM_ON_FULL_DISK && space.isAvailable(Access.ALL)));
+            || (purpose == Purpose.ALARM_ON_FULL_DISK && space.isAvailable(alarmAccess)));
   }
 
   private void beginUpdateEntry(int kind, int id, int length) throws IOException {
@@ -315,7 +321,7 @@ final class LogWriter {
       throw new IOException("The write would exceed the capacity of " + budget.capacityBytes);
     }
     try {
-      appendBuffer(purpose == Purpose.ALARM_ON_FULL_DISK ? Access.ALL : Access.NONE);
+      appendBuffer(purpose == Purpose.ALARM_ON_FULL_DISK ? alarmAccess : Access.NONE);
     } catch (IOException e) {
       retryAppend(e);
     }
@@ -342,13 +348,12 @@ final class LogWriter {
 
   /** The disk may be full. Unlike a second sync, a second append cannot hide lost pages. */
   private void retryAppend(IOException failure) throws IOException {
-    boolean hasAlarm = purpose == Purpose.ALARM || purpose == Purpose.ALARM_ON_FULL_DISK;
-    Access access = hasAlarm ? Access.ALL : Access.INCOMING;
+    Access access = alarmAccess.getUnion(Access.INCOMING);
     if (mayUseReserve && reserve.getSizeBytes() > 0) {
       reserve.delete();
       discardPartialAppend();
       try {
-        appendBuffer(hasAlarm ? access : Access.NONE);
+        appendBuffer(alarmAccess);
         return;
       } catch (IOException e) {
         failure.addSuppressed(e);

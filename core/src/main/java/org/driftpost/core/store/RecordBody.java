@@ -5,6 +5,9 @@ import org.driftpost.core.model.MalformedDataException;
 
 /** Opens the body of a stored record, whose first byte is its version. */
 public final class RecordBody {
+  /** The version of the NODE record. A release refuses a store with a later one. */
+  public static final byte NODE_VERSION = 3;
+
   private static final String LATER_VERSION_CODE = "later_version";
 
   private RecordBody() {}

@@ -17,6 +17,7 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.AlarmSpace;
+import org.driftpost.core.platform.AlarmSpace.Access;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.store.StagedChanges.Change;
@@ -62,13 +63,14 @@ public final class RecordStore {
   /** Whether the staged changes quarantine a record whose loss is a rollback. */
   private boolean quarantinePending;
 
-  private boolean isAlarmRunning;
+  private Access alarmAccess = Access.NONE;
   private long commitCount;
 
   /** An upper bound on what the commits since the opening have appended, in bytes. */
   private long committedBytes;
 
   private Runnable protectedCommitHook = () -> {};
+  private @Nullable Runnable deferredChange;
 
   private RecordStore(SegmentLog log, NodeListener listener) {
     this.listener = listener;
@@ -272,21 +274,24 @@ public final class RecordStore {
 
   /** Returns false if the disk is so full that what is left must be kept for removals. */
   public boolean hasDiskSpace() {
-    return log.hasDiskSpace(true) || (isAlarmRunning && log.hasAlarmSpace());
+    return log.hasDiskSpace(true) || (alarmAccess != Access.NONE && log.hasAlarmSpace(alarmAccess));
   }
 
   /**
    * Returns the result of {@code task}, which stores an alarm, its envelope or its acknowledgment.
-   * A full disk does not refuse its changes, and their commit may use the {@link AlarmSpace}.
+   * A full disk does not refuse its changes, and their commit may use that {@code access} to the
+   * {@link AlarmSpace}.
    */
-  public <T> T callForAlarm(Supplier<T> task) {
-    boolean wasRunning = isAlarmRunning;
-    isAlarmRunning = true;
+  public <T> T callForAlarm(Access access, Supplier<T> task) {
+    Access outerAccess = alarmAccess;
+    alarmAccess = outerAccess.getUnion(access);
     try {
       return task.get();
     } finally {
-      isAlarmRunning = wasRunning;
-      staged.hasAlarm |= !staged.isEmpty();
+      if (!staged.isEmpty()) {
+        staged.alarmAccess = staged.alarmAccess.getUnion(alarmAccess);
+      }
+      alarmAccess = outerAccess;
     }
   }
 
@@ -397,7 +402,10 @@ public final class RecordStore {
     if (staged.protectedChangeCount > 0) {
       protectedCommitHook.run();
     }
-    staged.hasAlarm |= isAlarmRunning;
+    staged.alarmAccess = staged.alarmAccess.getUnion(alarmAccess);
+    if (deferredChange != null) {
+      tryStageDeferredChange(deferredChange);
+    }
     log.commit(staged);
     quarantinePending = false;
     commitCount++;
@@ -411,16 +419,18 @@ public final class RecordStore {
   /**
    * Commits, then erases from disk every replaced or removed body, except those of envelopes, the
    * clock and the network file. Rewrites the segments that hold such a body, and rotates the key of
-   * an encrypted store, because flash keeps old pages.
+   * an encrypted store, because flash keeps old pages. Returns false, with nothing erased, if that
+   * would take the {@link AlarmSpace} of a full disk.
    */
-  public void eraseDeadRecords() {
+  public boolean eraseDeadRecords() {
     // The reserve exists for this, and a failure in between would leave the bodies on disk.
     boolean hadReserve = log.deleteReserve();
     commit();
-    log.eraseDeadSecrets(true);
+    boolean isErased = log.eraseDeadSecrets(true);
     if (hadReserve) {
       log.hasDiskSpace(false);
     }
+    return isErased;
   }
 
   /**
@@ -484,6 +494,29 @@ public final class RecordStore {
   /** Sets an action that may stage changes before each commit that changes more than envelopes. */
   public void setProtectedCommitHook(Runnable hook) {
     protectedCommitHook = hook;
+  }
+
+  /** As {@link #replace}, but it causes no commit: it joins the next one that has space for it. */
+  public void replaceInNextCommit(int id, byte[] body) {
+    deferredChange = () -> replace(id, body);
+  }
+
+  private void tryStageDeferredChange(Runnable change) {
+    try {
+      change.run();
+      deferredChange = null;
+    } catch (RefusedException ignored) {
+      // The next commit tries again.
+    }
+  }
+
+  /** Makes the next commit fail the store with {@code cause}, before it writes anything. */
+  public void rejectCommits(StorageException cause) {
+    log.commitRejection = cause;
+  }
+
+  public boolean rejectsCommits() {
+    return log.commitRejection != null;
   }
 
   public long getLiveBytes() {

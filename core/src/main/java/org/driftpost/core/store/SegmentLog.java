@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.AlarmSpace;
+import org.driftpost.core.platform.AlarmSpace.Access;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.store.LogWriter.Purpose;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ final class SegmentLog {
 
   final SegmentTable segments;
   final int damagedRegionCount;
+
+  /** If set, the next commit fails the log. */
+  @Nullable StorageException commitRejection;
 
   private final LogWriter writer;
   private final ReserveFile reserve;
@@ -95,11 +99,18 @@ final class SegmentLog {
 
   /** Writes and syncs {@code changes} atomically. */
   void commit(StagedChanges changes) {
+    if (commitRejection != null) {
+      failure = commitRejection;
+      checkNotFailed();
+    }
     try {
       long entryBytes = changes.getEntryBytes();
       compactor.makeSpace(entryBytes, changes.getLargestRecordBytes());
       Purpose alarmPurpose = compactor.isDiskFull() ? Purpose.ALARM_ON_FULL_DISK : Purpose.ALARM;
-      writer.beginCommit(entryBytes, changes.hasAlarm ? alarmPurpose : Purpose.CHANGES);
+      writer.beginCommit(
+          entryBytes,
+          changes.alarmAccess == Access.NONE ? Purpose.CHANGES : alarmPurpose,
+          changes.alarmAccess);
       changes.writeTo(writer);
       writer.endCommit(null, false);
     } catch (IOException e) {
@@ -172,13 +183,18 @@ final class SegmentLog {
     }
   }
 
-  void eraseDeadSecrets(boolean rotatesKey) {
+  /** Returns false, with nothing erased, if the erasure would cost the alarm space. */
+  boolean eraseDeadSecrets(boolean rotatesKey) {
     checkNotFailed();
     try {
+      if (compactor.doesErasureNeedAlarmSpace()) {
+        return false;
+      }
       compactor.eraseDeadSecrets();
       if (rotatesKey) {
         segments.storage.rotateKey();
       }
+      return true;
     } catch (IOException e) {
       throw recordFailure(e);
     }
@@ -194,11 +210,11 @@ final class SegmentLog {
   }
 
   /** Returns whether a full disk takes an alarm, and a compaction after it. */
-  boolean hasAlarmSpace() {
+  boolean hasAlarmSpace(Access access) {
     AlarmSpace space = segments.storage.getAlarmSpace();
     int segmentBytes = segments.budget.getSegmentBytes(segments.index.getChargedBytes());
     try {
-      return space.isAvailable(AlarmSpace.Access.ALL)
+      return space.isAvailable(access)
           || space.getPreallocatedBytes(segments.getHead().name) > MIN_ALARM_BYTES
           || hasFreeBytes(segmentBytes * 3L / 2);
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntObjectHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.platform.AlarmSpace.Access;
 import org.jspecify.annotations.Nullable;
 
 /** The changes since the last commit, at most one per record ID, in the order of first change. */
@@ -35,7 +36,10 @@ final class StagedChanges {
 
   private long liveBytesDelta;
   long protectedChangeCount;
-  boolean hasAlarm;
+
+  /** The part of the alarm space that the commit may use at once. */
+  Access alarmAccess = Access.NONE;
+
   private long changeCount;
 
   StagedChanges(SegmentTable segments) {

@@ -25,6 +25,7 @@ public final class MemoryStorage implements Storage {
   private long remainingOperationCount = Long.MAX_VALUE;
   private long tearBytes = Long.MAX_VALUE;
   private AlarmSpace alarmSpace = AlarmSpace.NONE;
+  private AlarmSpace.Access widestAlarmAccess = AlarmSpace.Access.NONE;
   private boolean nextSyncFails;
   private long peakBytes;
   private long writtenBytes;
@@ -99,6 +100,7 @@ public final class MemoryStorage implements Storage {
 
           @Override
           public void setAccess(Access access) {
+            widestAlarmAccess = widestAlarmAccess.getUnion(access);
             boolean enabled = access != Access.NONE;
             limitBytes += enabled && !isClaimed ? reserveBytes : 0;
             isClaimed |= enabled;
@@ -114,6 +116,10 @@ public final class MemoryStorage implements Storage {
   @Override
   public AlarmSpace getAlarmSpace() {
     return alarmSpace;
+  }
+
+  public AlarmSpace.Access getWidestAlarmAccess() {
+    return widestAlarmAccess;
   }
 
   /** Inverts one stored byte. */

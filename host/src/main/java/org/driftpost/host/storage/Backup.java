@@ -211,6 +211,16 @@ public final class Backup {
     }
   }
 
+  boolean isFromDamagedStore() throws IOException {
+    try (ZipInputStream zip = new ZipInputStream(source.openArchive())) {
+      ZipEntry entry = zip.getNextEntry();
+      if (entry != null && entry.getName().equals(StoreSnapshot.ENCRYPTED_ENTRY)) {
+        entry = zip.getNextEntry();
+      }
+      return entry != null && entry.getName().equals(StoreSnapshot.DAMAGED_ENTRY);
+    }
+  }
+
   /** Writes and syncs the store's files in empty storage. */
   public void extractFiles(Storage storage) throws IOException {
     extractFiles(storage, 0);
@@ -223,7 +233,8 @@ public final class Backup {
         ZipInputStream zip = new ZipInputStream(input)) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         String name = Node.getResizedFileName(entry.getName(), minStorageBytes);
-        if (name.equals(StoreSnapshot.ENCRYPTED_ENTRY)) {
+        if (name.equals(StoreSnapshot.ENCRYPTED_ENTRY)
+            || name.equals(StoreSnapshot.DAMAGED_ENTRY)) {
           continue;
         }
         if (!name.matches("\\w[\\w.-]*")) {

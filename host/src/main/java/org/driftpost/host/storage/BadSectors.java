@@ -33,6 +33,10 @@ final class BadSectors {
   private final boolean writable;
 
   private final Map<String, BitSet> indexesByName = new HashMap<>();
+
+  /** What the latest successful recovery has given up. The grace period does not apply again. */
+  private final Map<String, BitSet> lostIndexesByName = new HashMap<>();
+
   private boolean hasRecovered;
 
   /** When the first recovery since the last successful one met a read error. */
@@ -56,6 +60,7 @@ final class BadSectors {
 
   void forgetFile(String name) {
     indexesByName.remove(name);
+    lostIndexesByName.remove(name);
   }
 
   /** A lost sector stays zeros even if the disk recovers, since the log's parity counts on them. */
@@ -82,6 +87,7 @@ final class BadSectors {
     T result;
     try {
       result = task.run(false);
+      lostIndexesByName.clear();
     } catch (IOException failure) {
       result = retryWithoutBadSectors(task, failure);
     }
@@ -95,12 +101,27 @@ final class BadSectors {
     boolean requiresRepair = false;
     try {
       boolean hasReadableEnds = scanFiles(failure);
-      requiresRepair = writable && (isInGracePeriod() || !hasReadableEnds);
-      return task.run(requiresRepair);
+      requiresRepair = writable && ((isInGracePeriod() && hasNewBadSector()) || !hasReadableEnds);
+      T result = task.run(requiresRepair);
+      lostIndexesByName.clear();
+      if (!requiresRepair) {
+        lostIndexesByName.putAll(indexesByName);
+      }
+      return result;
     } catch (IOException e) {
       indexesByName.clear();
       throw requiresRepair ? failure : e;
     }
+  }
+
+  private boolean hasNewBadSector() {
+    for (var file : indexesByName.entrySet()) {
+      BitSet lostIndexes = lostIndexesByName.get(file.getKey());
+      if (lostIndexes == null || !file.getValue().stream().allMatch(lostIndexes::get)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isInGracePeriod() {

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,15 +67,30 @@ public final class PrivateFiles {
     syncParent(file);
   }
 
-  /** As {@link #createFile}, through a sibling, so that a kill leaves no part under that name. */
+  /**
+   * As {@link #createFile}, through a sibling, so that a kill leaves no part under that name. A
+   * later call deletes the sibling, so the earlier of two concurrent calls fails.
+   */
   static void createWholeFile(Path file, ContentWriter writer) throws IOException {
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(file.toString());
     }
-    Path temporary = file.resolveSibling(file.getFileName() + ".part");
-    Files.deleteIfExists(temporary);
+    String partPattern = Pattern.quote(file.getFileName() + ".") + "[0-9a-f]{16}\\.part";
+    for (Path sibling : listFiles(file.toAbsolutePath().resolveSibling("."), "*.part")) {
+      if (String.valueOf(sibling.getFileName()).matches(partPattern)) {
+        Files.deleteIfExists(sibling);
+      }
+    }
+    // The name is unique, so that no call renames the incomplete file of another.
+    Path temporary =
+        file.resolveSibling(
+            String.format(
+                "%s.%016x.part", file.getFileName(), new SecureRandomSource().nextLong()));
     try {
       writeNewFile(temporary, writer);
+      if (!Files.exists(temporary)) {
+        throw new IOException("another process has started to write " + file);
+      }
       Files.move(temporary, file);
     } finally {
       Files.deleteIfExists(temporary);

@@ -20,6 +20,9 @@ public final class StoreFiles implements Closeable {
   private final FileStorage files;
   private final @Nullable EncryptedStorage encrypted;
 
+  /** Whether the node's opening has found damage, of which its first commit removes each trace. */
+  boolean damaged;
+
   private StoreFiles(Path directory, @Nullable KeyFile keyFile, boolean inMemory)
       throws IOException {
     this.directory = directory;
@@ -77,10 +80,10 @@ public final class StoreFiles implements Closeable {
     FileStorage view = new FileStorage(files);
     if (inMemory) {
       // Recovery has changed the files only in memory.
-      return new StoreSnapshot(view, new MemoryCopy(storage), isEncrypted());
+      return new StoreSnapshot(view, new MemoryCopy(storage), isEncrypted(), damaged);
     }
     return new StoreSnapshot(
-        view, encrypted == null ? view : encrypted.createView(view), isEncrypted());
+        view, encrypted == null ? view : encrypted.createView(view), isEncrypted(), damaged);
   }
 
   void setAlarmReserve(AlarmReserve reserve) {

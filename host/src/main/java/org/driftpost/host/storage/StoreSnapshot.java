@@ -26,16 +26,22 @@ public final class StoreSnapshot implements Closeable {
   /** An empty first entry of the archive, present if the store was encrypted. */
   static final String ENCRYPTED_ENTRY = ".encrypted";
 
+  /** An empty entry before the files, present if the opening had found damage. */
+  static final String DAMAGED_ENTRY = ".damaged";
+
   private static final int ENTRY_OVERHEAD_BYTES = 1024;
   private static final int COPY_BYTES = 16 * 1024;
 
   private final FileStorage files;
   private final Storage storage;
   private final boolean encrypted;
+  private final boolean damaged;
   private final Map<String, Long> sizesByName = new LinkedHashMap<>();
 
   /** Takes ownership of {@code files}, which {@code storage} reads and no call is changing. */
-  StoreSnapshot(FileStorage files, Storage storage, boolean encrypted) throws IOException {
+  StoreSnapshot(FileStorage files, Storage storage, boolean encrypted, boolean damaged)
+      throws IOException {
+    this.damaged = damaged;
     this.encrypted = encrypted;
     this.files = files;
     this.storage = storage;
@@ -68,6 +74,9 @@ public final class StoreSnapshot implements Closeable {
     zip.setLevel(Deflater.NO_COMPRESSION);
     if (encrypted) {
       zip.putNextEntry(new ZipEntry(ENCRYPTED_ENTRY));
+    }
+    if (damaged) {
+      zip.putNextEntry(new ZipEntry(DAMAGED_ENTRY));
     }
     byte[] buffer = new byte[COPY_BYTES];
     for (var file : sizesByName.entrySet()) {

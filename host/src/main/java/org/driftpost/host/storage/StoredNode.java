@@ -50,6 +50,7 @@ public final class StoredNode implements Closeable {
             directory.getPath().resolve(DataDirectory.RELEASE_NAME), !store.isInMemory());
     alarmReserve = new AlarmReserve(directory.getPath());
     store.setAlarmReserve(alarmReserve);
+    store.damaged = node.getStatus().damagedRegionCount() > 0;
     isRelay = node.getStatus().role() == Role.RELAY;
     node.getReleases().attachStorage(releases, releases::hasSpace);
     // A failed first attempt deletes the reserve file, which frees space for the second.
@@ -87,7 +88,8 @@ public final class StoredNode implements Closeable {
 
   /**
    * Creates a data directory from a backup, and tells the node that its state is old. Returns the
-   * number of damaged regions in the backup's log, of which the restored node keeps no trace.
+   * number of damaged regions in the backup's log, of which the restored node keeps no trace. It is
+   * at least 1 if the export had found damage.
    */
   public static int restore(Path path, @Nullable KeyWrapper wrapper, Clock clock, Backup backup)
       throws IOException {
@@ -99,7 +101,7 @@ public final class StoredNode implements Closeable {
         backup,
         0,
         node -> regionCount[0] = node.getStatus().damagedRegionCount());
-    return regionCount[0];
+    return Math.max(regionCount[0], backup.isFromDamagedStore() ? 1 : 0);
   }
 
   /**

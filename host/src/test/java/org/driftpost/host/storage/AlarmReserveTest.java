@@ -61,7 +61,8 @@ class AlarmReserveTest {
 
       for (int i = 0; i < alarmCount; i++) {
         int id =
-            store.callForAlarm(() -> store.put(-1, RecordType.SENT_MESSAGE, new byte[BODY_BYTES]));
+            store.callForAlarm(
+                Access.ALL, () -> store.put(-1, RecordType.SENT_MESSAGE, new byte[BODY_BYTES]));
         store.commit();
         store.setState(id, 1);
         store.commit();

@@ -246,7 +246,7 @@ class BadSectorTest {
 
   private static void writeArchiveWithReadErrors(FileStorage files, long end) throws IOException {
     try (FileStorage view = new FailingFileStorage(files, ".*", SECTOR_BYTES, end);
-        StoreSnapshot snapshot = new StoreSnapshot(view, view, false)) {
+        StoreSnapshot snapshot = new StoreSnapshot(view, view, false, false)) {
       snapshot.writeArchive(OutputStream.nullOutputStream());
     }
   }

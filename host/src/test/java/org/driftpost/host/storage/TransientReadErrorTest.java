@@ -95,6 +95,16 @@ class TransientReadErrorTest {
   }
 
   @Test
+  void sectorsThatWereDeclaredLostNeedNoSecondGracePeriod() throws IOException {
+    errorsThatOutlastTheGracePeriodAreReportedAsDamage();
+
+    assertThat(openStore().getDamagedRegionCount()).isEqualTo(3);
+
+    files.failingNames = Set.copyOf(segmentNames.subList(0, 4));
+    assertThatThrownBy(this::openStore).hasMessageContaining("Input/output error");
+  }
+
+  @Test
   void blockThatTheParityRestoresNeedsNoGracePeriod() throws IOException {
     createStore(true);
     files.failingNames = Set.of(segmentNames.get(1));

@@ -341,7 +341,8 @@ public final class Reconciler implements Readiness {
   }
 
   private void finishDeletion() {
-    store.commitAndErase();
-    identity.setDeletionPending(false);
+    if (store.commitAndErase()) {
+      identity.setDeletionPending(false);
+    }
   }
 }

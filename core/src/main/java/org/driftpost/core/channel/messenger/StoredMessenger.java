@@ -33,6 +33,8 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.Suspensions;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.AlarmSpace.Access;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
@@ -232,7 +234,7 @@ public record StoredMessenger(
   public long sendAlarm(
       String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, Alarm alarm) {
     return store.records.callForAlarm(
-        () -> send(name, text, ttlSeconds, idempotencyKey, true, alarm));
+        Access.ALL, () -> send(name, text, ttlSeconds, idempotencyKey, true, alarm));
   }
 
   private long send(
@@ -270,6 +272,7 @@ public record StoredMessenger(
   @Override
   public void acknowledgeAlarm(long messageId) {
     store.records.callForAlarm(
+        Access.INCOMING,
         toSupplier(() -> runWithoutClock(() -> mailbox.getAlarms().acknowledge(messageId))));
   }
 
@@ -573,6 +576,13 @@ public record StoredMessenger(
               forgetUnused();
               reconciler.eraseDeleted();
             }));
+    if (identity.isDeletionPending()) {
+      // The store stays open, because a reload would free the blocks that are held for alarms.
+      throw new StorageException(
+          "Storage failed: the disk is too full to erase the deleted data. The node erases it once"
+              + " the disk has free space",
+          null);
+    }
   }
 
   private void forgetUnused() {

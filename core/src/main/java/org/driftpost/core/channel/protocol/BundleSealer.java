@@ -18,6 +18,7 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Durations;
+import org.driftpost.core.platform.AlarmSpace.Access;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.store.RecordStore;
@@ -99,8 +100,10 @@ public final class BundleSealer {
 
   /** Returns false, with nothing changed, if the channel cannot send now. */
   boolean seal(Channel channel, Bundle bundle) {
-    return bundle.getLast().transmission().item.kind().mayUseAlarmReserve()
-        ? store.records.callForAlarm(() -> trySeal(channel, bundle, 0))
+    Item.Kind kind = bundle.getLast().transmission().item.kind();
+    Access access = kind == Item.Kind.ALARM_ACKNOWLEDGMENT ? Access.INCOMING : Access.ALL;
+    return kind.mayUseAlarmReserve()
+        ? store.records.callForAlarm(access, () -> trySeal(channel, bundle, 0))
         : trySeal(channel, bundle, Dispatcher.ALARM_RESERVE_BYTES);
   }
 

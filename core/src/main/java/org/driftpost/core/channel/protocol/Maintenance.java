@@ -132,8 +132,9 @@ public record Maintenance(
         identity.requestErasure();
       }
     }
-    if (identity.isErasurePending()) {
-      store.commitAndErase();
+    if (identity.isErasurePending() && !store.commitAndErase()) {
+      // That flag resumes the erasure once the disk has space.
+      identity.setDeletionPending(true);
     }
     identity.finishErasure(oldestEpoch);
   }

@@ -27,6 +27,7 @@ import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.platform.AlarmSpace.Access;
 import org.driftpost.core.text.NetworkTable;
 import org.driftpost.core.time.NodeClock;
 
@@ -140,7 +141,7 @@ public record Receiver(
    */
   public Outcome applyPacket(ReceiveWindow window, int index, Packet packet) {
     return packet.isAlarmOrAcknowledgment()
-        ? store.records.callForAlarm(() -> applyIfSpace(window, index, packet))
+        ? store.records.callForAlarm(Access.INCOMING, () -> applyIfSpace(window, index, packet))
         : applyIfSpace(window, index, packet);
   }
 

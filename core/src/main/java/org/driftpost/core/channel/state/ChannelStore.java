@@ -171,9 +171,12 @@ public final class ChannelStore {
         });
   }
 
-  /** Commits, then erases every replaced or removed body from the disk. */
-  public void commitAndErase() {
-    records.eraseDeadRecords();
+  /**
+   * Commits, then erases every replaced or removed body from the disk. Returns false if the erasure
+   * must wait for disk space.
+   */
+  public boolean commitAndErase() {
+    return records.eraseDeadRecords();
   }
 
   /** As {@link MessageSpace#restoreHeadroom}, and commits if the next change needs that space. */

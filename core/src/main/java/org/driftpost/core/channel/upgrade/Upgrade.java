@@ -16,6 +16,7 @@ import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 
@@ -68,7 +69,6 @@ public final class Upgrade {
   private static final int TABLE_MEMBER_BYTES = 60;
 
   private static final int MAX_STEPS_PER_COMMIT = 128;
-  private static final byte NODE_RECORD_VERSION = 2;
 
   private final RecordStore records;
   private final ChannelStore target;
@@ -219,7 +219,7 @@ public final class Upgrade {
             : identity.restoreSeconds() + OldMember.MAX_CLOCK_LEAD_SECONDS);
     for (int id : records.listIds(RecordType.NODE)) {
       byte[] body = target.readBody(id).array();
-      body[0] = NODE_RECORD_VERSION;
+      body[0] = RecordBody.NODE_VERSION;
       records.replace(id, body);
     }
     target.commitNow();
