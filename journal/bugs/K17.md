@@ -17,7 +17,10 @@
 The argument above holds for keys and carried envelopes, which must go, but not for pending and unread messages, which can wait for uptime.
 `PendingLeads` now remembers a confirmed lead for 33 days of uptime. `NodeClock.getEvictionSeconds` takes a lifetime, and omits every lead that is younger. So no message needs a field of its own.
 
-**Cost.** A device that is on for 8 hours a day keeps an unread message for 99 days, not about 40. Its clock record grows by up to 12 entries of 17 bytes.
+That alone kept an unread message for 99 days on a device that is on for 8 hours a day, which the check of an older bug found. So the retention also counts each confirmed lead below half its length, which covers nights and weekends.
+A wrong date that is no further ahead, and lasts for 72 hours, shortens the retention by as much.
+
+**Cost.** The clock record grows by up to 12 entries of 17 bytes.
 
 **What remains.** A date that lasts still erases keys, which a reset replaces, carried copies, and read history. `receive` skips a message while the date says that it has expired; `inbox` lists it.
 

@@ -223,6 +223,16 @@ public final class NodeClock {
     return Math.min(millis / 1000, getWallSeconds());
   }
 
+  /**
+   * As {@link #getEvictionSeconds}, with the confirmed leads below half of {@code
+   * retentionSeconds}. Otherwise a device that is off at night would keep messages for three times
+   * their retention.
+   */
+  public long getRetentionSeconds(long retentionSeconds) {
+    long leadMillis = leads.sumShortLeadMillis(retentionSeconds * 1000, retentionSeconds * 500);
+    return Math.min(getEvictionSeconds(retentionSeconds) + leadMillis / 1000, getWallSeconds());
+  }
+
   /** Returns the latest time that both uptime and the wall clock have reached. */
   public long getConfirmedWallSeconds() {
     return Math.min(getConfirmedSeconds(), getWallSeconds());

@@ -85,6 +85,16 @@ final class PendingLeads {
     return offsetMillis;
   }
 
+  /** Returns the sum of the confirmed leads below {@code maxLeadMillis} that are not yet so old. */
+  long sumShortLeadMillis(long ageMillis, long maxLeadMillis) {
+    long latestStartMillis = uptimeMillis - Math.min(ageMillis, HISTORY_MILLIS);
+    return confirmedParts.stream()
+        .filter(
+            part -> part.getStartMillis() > latestStartMillis && part.leadMillis < maxLeadMillis)
+        .mapToLong(Part::leadMillis)
+        .sum();
+  }
+
   /** Follows a correction of the confirmed time by {@code millis}. The latest parts go first. */
   void withdrawConfirmed(long millis) {
     for (long restMillis = millis; restMillis > 0 && !confirmedParts.isEmpty(); ) {

@@ -29,6 +29,18 @@ class PowerOffTest extends GroupFixture {
   }
 
   @Test
+  void deviceThatIsOffAtNightErasesAnUnreadMessageAfterItsRetention() {
+    importChannel();
+    bob.send("alice", "unread text");
+    for (int day = 0; day < 43; day++) {
+      exchangeEnvelopes(8);
+      powerOff(16 * HOUR_SECONDS);
+      assertThat(alice.containsText("unread text") || day > 31).isTrue();
+    }
+    assertThat(alice.containsText("unread text")).isFalse();
+  }
+
+  @Test
   void startWithALateDateEvictsNothingFromAFullOutbox() {
     fillOutbox();
     List<SentMessage.State> expectedStates = alice.getOutboxStates();

@@ -169,9 +169,9 @@ public final class MailboxState {
     return seconds - (long) retentionDays * Epochs.EPOCH_SECONDS;
   }
 
-  /** As {@link #getLimitSeconds}, by a time that no wrong date has advanced. */
+  /** As {@link #getLimitSeconds}, by a time that no large error of the date has advanced. */
   long getUnreadLimitSeconds(NodeClock clock) {
-    return getLimitSeconds(clock.getEvictionSeconds((long) retentionDays * Epochs.EPOCH_SECONDS));
+    return getLimitSeconds(clock.getRetentionSeconds((long) retentionDays * Epochs.EPOCH_SECONDS));
   }
 
   /**
