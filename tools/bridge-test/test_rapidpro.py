@@ -86,6 +86,10 @@ class RapidProTestCase(BridgeTestCase):
         wait_until("the courier", lambda: len(self.courier.messages) >= len(texts))
         self.assertEqual(self.courier.messages, [(self.address, text) for text in texts])
 
+    def wait_for_cursor(self):
+        last_number = max((each["sequence_number"] for each in self.office.call_api("inbox")), default=0)
+        wait_until("the cursor", lambda: [each["sequence_number"] for each in self.office.call_api("cursors")] == [last_number])
+
 
 class ForwardingTest(RapidProTestCase):
     def test_staff_id_is_the_address_in_both_directions(self):
@@ -204,6 +208,8 @@ class ForwardingTest(RapidProTestCase):
         wait_until("the repeat", lambda: [text for _, text in self.courier.requests].count("again") == 2)
         self.wait_for_cursor()
 
+
+class RecoveryTest(RapidProTestCase):
     def test_accepted_number_of_another_node_skips_no_message(self):
         self.wait_for_cursor()
         self.bridge.kill()
@@ -275,10 +281,6 @@ class ForwardingTest(RapidProTestCase):
         self.bridge.start()
         self.wait_for_courier(["kept"])
         wait_until("the release", lambda: self.office.call_api("holds?name=rapidpro") == [])
-
-    def wait_for_cursor(self):
-        last_number = max((each["sequence_number"] for each in self.office.call_api("inbox")), default=0)
-        wait_until("the cursor", lambda: [each["sequence_number"] for each in self.office.call_api("cursors")] == [last_number])
 
 
 class SendingTest(RapidProTestCase):
