@@ -13,6 +13,9 @@ A sealed offer names the sender's site, so that a relay cannot tunnel an update 
 Any rule in which the answer depends on the home leaks it to a peer that may claim any site, so only the last three qualify. The fourth would leave a phone stranded after a key switch beside a neighbor that has the keys, and delay revocations.
 The last keeps both of those promises. Its mark is weak: a relay's edition shows a rotation only from the switch on, by default 14 days later, and shows no other revocation. None of this was measured in a replay.
 
+That rule was in the receiver, so a phone with 0.5.0 took nothing ([TN3](bugs/TN3.md)). It is now in the sender, which repeats the peer's site for the files that may be tunneled; the answer depends on the peer's offer and the sender's file, never on a home.
+Those files now include every update that keeps the relay edition, such as one that lists an office or releases the app, since a relay sees no difference afterwards.
+
 ## The comparison that finds such leaks
 
 `OwnerInvariantTest` runs real nodes, with equal randomness, and compares each record bytewise, each frame's time and length, and the link's end. It found TR1 and [TR4](bugs/TR4.md) in 2 of its 20 cases, and nothing else.

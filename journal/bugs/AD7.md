@@ -7,3 +7,4 @@
 - **Failed attempt:** Comparing only with the file's last generation. It failed as soon as the merge added a pending one above both.
 - **Cost:** That rotation.
 - **Test:** `KeyRotationTest.relayGivesUpAHigherGeneration…`
+- **Later:** That rotation has no overlap ([TN5](TN5.md)).

@@ -17,12 +17,13 @@ Nodes could refuse a file that lacks one of their revocations, but that file alr
 
 **Outcome in 0.5.0.** Fixed: [a restored directory](../operator-restore.md) signs only after `network confirm`, and phones return a missed revocation. Test: `DirectoryRestoreTest.restoredDirectoryIssuesNothingUntilItIsConfirmed`, `copyThatOutnumbersAMissedFileGetsItsRevocationBackFromAPhone`.
 
-## In release 0.6.0
+## In release 0.6.0: an attempt that was undone
 
 - **Found by:** the testers of release 0.5.0, as a known issue
 - **Symptom:** A phone that had a revocation installed the restored directory's later file, and worked with the revoked device again until the merge.
 - **Cause:** Keys came only from the installed file.
-- **Fix:** A phone takes its key generations from the missed file if both have the same zones and only that one has rotated. It gives relays that file's edition from the switch on.
+- **Attempt:** A phone takes its key generations from the missed file if both have the same zones and only that one has rotated. It gives relays that file's edition from the switch on.
 - **Cost:** A courier that only the restored directory has added counts as revoked on such a phone until the merge. If both copies have rotated, no generation excludes the devices of both, and with different zones the missed keys do not fit; these cases remain.
-- **Test:** `KeyRotationTest.laterFileOfARestoredDirectory…`; `rotationOfARestoredDirectory…` is expected to fail.
+- **Outcome:** Open. The attempt caused [TN1](TN1.md) and [TN2](TN2.md), and was undone.
+- **Test:** `KeyRotationTest.laterFileOfARestoredDirectory…` and `rotationOfARestoredDirectory…` are expected to fail.
 - **Rejected:** Refusing the later file: the network would split, and no updated phone would carry the missed file to the operator.

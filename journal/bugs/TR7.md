@@ -7,3 +7,4 @@
 - **Cost:** One more record on the relay.
 - **Test:** `KeyRotationTest.laterEditionDoesNotKeepARelayFromAPendingGeneration`
 - **Rejected:** Ordering editions by generation first: it would take settings back, and let the edition of an abandoned copy of the directory replace the merged one.
+- **Later:** The kept generation no longer expires that of the edition ([TN4](TN4.md)).

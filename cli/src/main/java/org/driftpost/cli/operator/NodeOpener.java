@@ -4,15 +4,11 @@ import static org.driftpost.host.api.Json.createObject;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Consumer;
 import org.driftpost.core.model.MixedStoreException;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.ChangeTimeMarker;
-import org.driftpost.host.storage.DataDirectory;
-import org.driftpost.host.storage.MixedStore;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.directory.OperatorNode;
 import org.driftpost.operator.directory.OperatorState;
@@ -40,31 +36,14 @@ record NodeOpener(Path path, SecretSource secrets, boolean dryRun, Consumer<Stri
     try {
       node.execute(Route.GET_STATUS);
     } catch (MixedStoreException e) {
-      if (dryRun || !trySelectNewestState()) {
-        throw new RefusedException(
-            e.getMessage() + ", with --data-dir " + NodeConnection.getNodePath(path));
-      }
-      noticeListener.accept("your node was copied over another copy; it keeps the newest state");
+      node.close();
+      throw new RefusedException(
+          e.getMessage() + ", with --data-dir " + NodeConnection.getNodePath(path));
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
     }
     return node;
-  }
-
-  /** Backups that were copied to one name differ only in age, and operator.json has the records. */
-  private boolean trySelectNewestState() throws IOException {
-    DataDirectory data = DataDirectory.find(NodeConnection.getNodePath(path));
-    try (MixedStore store = HostedNode.openMixedStore(data, secrets)) {
-      List<MixedStore.Candidate> candidates = store.listCandidates();
-      MixedStore.Candidate newest =
-          candidates.isEmpty() ? null : candidates.get(candidates.size() - 1);
-      if (newest == null || !newest.state().whole() || newest.content() == null) {
-        return false;
-      }
-      store.selectState(newest.state().id());
-      return true;
-    }
   }
 
   @Override

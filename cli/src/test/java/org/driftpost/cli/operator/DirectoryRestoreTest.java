@@ -7,6 +7,7 @@ import static org.driftpost.cli.operator.TestOperator.assertRefused;
 import static org.driftpost.cli.operator.TestOperator.readEnrollment;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,7 +132,7 @@ class DirectoryRestoreTest {
   }
 
   @Test
-  void backupThatWasCopiedOverEarlierOnesIsRestored() throws Exception {
+  void backupThatWasCopiedOverEarlierOnesKeepsEveryStateUntilOneIsSelected() throws Exception {
     operator.run("relay", "provision", "--all");
     runShell("mkdir backup; cp -a net backup/");
     for (String village : List.of("Market", "Ford")) {
@@ -140,7 +141,14 @@ class DirectoryRestoreTest {
       runShell("cp -a net backup/");
     }
     runShell("rm -r net; cp -a backup/net net");
+    List<JsonNode> states = operator.getNode().runJson("store", "states");
 
+    assertRefused(operator.tryRun("network", "health"), "--data-dir");
+
+    assertThat(operator.getNode().runJson("store", "states"))
+        .hasSizeGreaterThan(1)
+        .isEqualTo(states);
+    operator.getNode().run("store", "select", states.get(states.size() - 1).get("state").asText());
     operator.run("network", "confirm");
 
     assertThat(operator.readHealth().values()).containsExactly("waiting", "waiting");
@@ -909,6 +917,43 @@ class DirectoryRestoreTest {
     assertThat(operator.installUpdate(seized)).isEqualTo("revoked Ford");
     assertThat(operator.installUpdate(phone)).isEqualTo("enrolled Market");
     assertThat(operator.tryRun("network", "health").err()).isEmpty();
+  }
+
+  @Test
+  void mergeReplacesKeysThatTheMissedFileGaveToARevokedVillage() throws IOException {
+    operator.enrollCourier("bus", "Market");
+    operator.run("network", "update", "--rotate-key");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "bus");
+    KeyGeneration disclosed = operator.readNetwork().getKeySchedule().generations().get(1);
+    byte[] missedFile = restoreOldCopy(backup);
+    operator.run("network", "revoke", "bus", "Ford");
+    signSettingUpdates(1);
+
+    supplyFile(missedFile);
+
+    assertThat(operator.readNetwork().getKeySchedule().generations())
+        .noneMatch(disclosed::hasSameKeys);
+    assertThat(listKeyGenerationStarts()).endsWith(disclosed.startSeconds());
+  }
+
+  @Test
+  void mergeSwitchesKeysAtOnceIfRelaysMayUseAHigherGeneration() throws Exception {
+    operator.enrollCourier("bus", "Market");
+    operator.enrollCourier("van", "Market");
+    byte[] backup = Files.readAllBytes(getStateFile());
+    operator.run("network", "revoke", "bus", "--overlap=0s");
+    operator.run("network", "revoke", "van", "--overlap=0s");
+    long missedStartSeconds = listKeyGenerationStarts().get(listKeyGenerationStarts().size() - 1);
+    byte[] missedFile = restoreOldCopy(backup);
+    TestNode.waitUntil("a later start", () -> Instant.now().getEpochSecond() > missedStartSeconds);
+    operator.run("network", "revoke", "bus", "van", "--overlap=0s");
+    signSettingUpdates(2);
+
+    supplyFile(missedFile);
+
+    KeySchedule schedule = operator.readNetwork().getKeySchedule();
+    assertThat(schedule.getCurrentGeneration(Instant.now().getEpochSecond()).number()).isEqualTo(3);
   }
 
   @ParameterizedTest

@@ -170,7 +170,7 @@ public final class NetworkTransfer implements Extension.Factory {
     long now = nowSeconds.getAsLong();
     return site == null || keyring.getZoneKeys(network.getZoneMap().findZone(site), now).isEmpty()
         ? null
-        : keyring.getRelayEdition(now);
+        : network.getRelayEdition(now);
   }
 
   /** Returns the nearest site, or null if it is unknown. With one zone, any site will do. */
@@ -180,19 +180,37 @@ public final class NetworkTransfer implements Extension.Factory {
     return position == null ? null : map.findSitePosition(position);
   }
 
+  /** Returns the site that this node's first offer names. */
+  private Position getOfferedSite() {
+    Position site = findSite();
+    if (site != null) {
+      return site;
+    }
+    return keyring.isCourier() ? Objects.requireNonNull(keyring.getHomePosition()) : NO_SITE;
+  }
+
+  /**
+   * Returns whether a peer with the file of {@code offer} may get this node's from any distance:
+   * either it would give relays the same edition afterwards, or it lacks revocations or keys.
+   */
+  private boolean allowsTunnel(FileOffer offer, int revocationSum) {
+    return network.getRelayEdition(nowSeconds.getAsLong()).getSerialNumber() <= offer.serialNumber()
+        || revocationSum != sumNumbers(network.getRevokedNumbers())
+        || offer.newestGeneration() < network.getKeySchedule().getNewestNumber();
+  }
+
   /**
    * Returns whether this node is in or beside the zone of {@code senderSite}, whose ID may differ
    * in the sender's file. A node without a fix cannot tell, and a courier has agreed to be
-   * followed. A sender without a fix may be anywhere, so it counts only for an {@code isUrgent}
-   * file.
+   * followed.
    */
-  private boolean isNearby(Position senderSite, boolean isUrgent) {
+  private boolean isNearby(Position senderSite) {
     Position site = findSite();
     if (site == null || keyring.isCourier()) {
       return true;
     }
     if (senderSite.equals(NO_SITE)) {
-      return isUrgent;
+      return false;
     }
     ZoneMap map = network.getZoneMap();
     int zone = map.findZone(site);
@@ -282,7 +300,7 @@ public final class NetworkTransfer implements Extension.Factory {
       this.peerRole = peerRole;
       addPlainOffer();
       if (peerRole == Role.PHONE && !catchUpKeys.isEmpty()) {
-        addSealedOffer(catchUpKeys.get(0), SEALED_OFFER, network);
+        addSealedOffer(catchUpKeys.get(0), SEALED_OFFER, network, getOfferedSite());
       } else if (peerRole == Role.PHONE
           && keyring.getRole() == Role.PHONE
           && !keyring.isDerivedFromNetworkKey()) {
@@ -297,14 +315,10 @@ public final class NetworkTransfer implements Extension.Factory {
         plainFile = file;
         controlRecords.add(prepend(FileOffer.describe(file).encode(), OFFER));
       }
-      switchSeconds = keyring.findSwitchSeconds(nowSeconds.getAsLong());
+      switchSeconds = network.getKeySchedule().findSwitchSeconds(nowSeconds.getAsLong());
     }
 
-    private void addSealedOffer(byte[] workerKey, byte kind, NetworkFile file) {
-      Position site = findSite();
-      if (site == null) {
-        site = keyring.isCourier() ? Objects.requireNonNull(keyring.getHomePosition()) : NO_SITE;
-      }
+    private void addSealedOffer(byte[] workerKey, byte kind, NetworkFile file, Position site) {
       // Release 0.5.0 must find its own sum in an offer of its own file.
       int sum =
           sumNumbers(kind == MISSED_OFFER ? file.collectRevocations() : file.getRevokedNumbers());
@@ -384,9 +398,9 @@ public final class NetworkTransfer implements Extension.Factory {
       Position senderSite = new Position(body.getInt(), body.getInt());
       FileOffer offer = FileOffer.read(body);
       boolean hasSameSerial = offer.serialNumber() == network.getSerialNumber();
-      boolean hasNewSum = !knownRevocationSums.contains(body.getInt());
-      boolean hasNewKeys = offer.newestGeneration() > network.getKeySchedule().getNewestNumber();
-      if (isNearby(senderSite, hasNewSum || hasNewKeys)) {
+      int revocationSum = body.getInt();
+      boolean hasNewSum = !knownRevocationSums.contains(revocationSum);
+      if (isNearby(senderSite)) {
         // An earlier file's holder installs this one, and then offers what it lacks as missed.
         handleOffer(
             offer,
@@ -397,13 +411,24 @@ public final class NetworkTransfer implements Extension.Factory {
         return;
       }
       offerAnswered = true;
+      Position site = getOfferedSite();
+      // A peer with a fix ignores NO_SITE. Its own site tells it nothing about this phone.
+      boolean repeatsSite =
+          site.equals(NO_SITE)
+              && !senderSite.equals(NO_SITE)
+              && offer.serialNumber() <= network.getSerialNumber()
+              && allowsTunnel(offer, revocationSum);
+      site = repeatsSite ? senderSite : site;
       NetworkFile missed = keyring.getMissedNetwork();
       if (hasSameSerial && missed != null) {
-        addSealedOffer(workerKey, MISSED_OFFER, missed);
-      } else if (offer.serialNumber() < network.getSerialNumber()
-          && !Arrays.equals(workerKey, catchUpKeys.get(0))) {
-        // A stored code of release 0.2.0 may lack the key of this side's first offer.
-        addSealedOffer(workerKey, SEALED_OFFER, network);
+        addSealedOffer(workerKey, MISSED_OFFER, missed, site);
+      }
+      // A stored code of release 0.2.0 may lack the key of this side's first offer.
+      boolean mayLackKey =
+          offer.serialNumber() < network.getSerialNumber()
+              && !Arrays.equals(workerKey, catchUpKeys.get(0));
+      if (repeatsSite || mayLackKey) {
+        addSealedOffer(workerKey, SEALED_OFFER, network, site);
       }
     }
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
@@ -45,10 +46,6 @@ import org.jspecify.annotations.Nullable;
 public final class Keyring {
   private final NetworkFile network;
   private final @Nullable NetworkFile missedNetwork;
-
-  /** The file whose key generations apply: the missed one, if the installed one would undo them. */
-  private final NetworkFile keyFile;
-
   private final Role role;
   private final byte @Nullable [] instanceKey;
 
@@ -73,14 +70,12 @@ public final class Keyring {
     instanceKey = random == null ? null : random.nextBytes(KeySet.SECRET_BYTES);
     this.network = network;
     missedNetwork = MissedNetwork.read(records);
-    keyFile =
-        missedNetwork != null && missedNetwork.continuesKeysOf(network) ? missedNetwork : network;
     this.role = role;
     heldTicket = records.readSingle(RecordType.HELD_TICKET, HeldTicket::decode).orElse(null);
     records.readAll(RecordType.REPLACED_KEYS, HeldKeys::decode).forEach(this::addHeldKeys);
     setEnrollment(records.readSingle(RecordType.ENROLLMENT, Enrollment::decode).orElse(null));
     // The generations of another copy of the operator's directory precede those of the file.
-    int firstNumber = keyFile.getKeySchedule().addFirstGeneration().generations().get(0).number();
+    int firstNumber = network.getKeySchedule().addFirstGeneration().generations().get(0).number();
     heldSchedule =
         new KeySchedule(
             heldKeys.values().stream()
@@ -92,7 +87,7 @@ public final class Keyring {
 
   /** Returns whether the file has a generation with a lower number that starts no earlier. */
   private boolean isAbandoned(KeyGeneration generation) {
-    List<KeyGeneration> listed = keyFile.getKeySchedule().generations();
+    List<KeyGeneration> listed = network.getKeySchedule().generations();
     return listed.stream().noneMatch(generation::hasSameKeys)
         && listed.stream()
             .anyMatch(
@@ -109,7 +104,7 @@ public final class Keyring {
     if (worker != null) {
       worker.keySets().forEach(this::addWorkerKey);
     }
-    for (KeyGeneration generation : keyFile.getKeySchedule().generations()) {
+    for (KeyGeneration generation : network.getKeySchedule().generations()) {
       addHeldKeys(new HeldKeys(generation, worker == null ? null : worker.findKeySet(generation)));
     }
   }
@@ -135,20 +130,6 @@ public final class Keyring {
   /** Returns the phone's {@link MissedNetwork}, or null. */
   public @Nullable NetworkFile getMissedNetwork() {
     return missedNetwork;
-  }
-
-  /** Returns the relay edition of the current generation, if possible from the installed file. */
-  public NetworkFile getRelayEdition(long nowSeconds) {
-    KeyGeneration current =
-        keyFile.getKeySchedule().addFirstGeneration().getCurrentGeneration(nowSeconds);
-    boolean isInstalled =
-        network.getKeySchedule().generations().stream().anyMatch(current::hasSameKeys);
-    return (isInstalled ? network : keyFile).getRelayEdition(nowSeconds);
-  }
-
-  /** Returns the start of the next generation, or {@link Long#MAX_VALUE}. */
-  public long findSwitchSeconds(long nowSeconds) {
-    return keyFile.getKeySchedule().findSwitchSeconds(nowSeconds);
   }
 
   /** Returns a random key that only this object has. It is never stored. */
@@ -185,7 +166,7 @@ public final class Keyring {
 
   private List<byte[]> getEnrolledWorkerKeys(long nowSeconds) {
     return collectKeys(
-        keyFile.getKeySchedule().getValidNumbers(nowSeconds, KeySchedule.GRACE_SECONDS),
+        network.getKeySchedule().getValidNumbers(nowSeconds, KeySchedule.GRACE_SECONDS),
         secrets -> workerKeys.get(secrets.generation()));
   }
 
@@ -208,7 +189,7 @@ public final class Keyring {
       return deriveZoneKeys(zone, nowSeconds);
     }
     // The current generation is the file's, also if the clock is before its start.
-    Set<Integer> generations = keyFile.getKeySchedule().getValidNumbers(nowSeconds, 0);
+    Set<Integer> generations = network.getKeySchedule().getValidNumbers(nowSeconds, 0);
     generations.addAll(heldSchedule.getValidNumbers(nowSeconds, KeySchedule.UNWRAP_SECONDS));
     return collectKeys(
         generations,
@@ -224,7 +205,10 @@ public final class Keyring {
       return deriveZoneKeys(zone, nowSeconds).stream()
           .anyMatch(key -> Ed25519.verify(key.generatePublicKey(), message, signature));
     }
-    return heldSchedule.getValidGenerations(nowSeconds, KeySchedule.GRACE_SECONDS).stream()
+    // A kept generation expires none of the file's: a restored operator may have abandoned it.
+    return Stream.of(heldSchedule, network.getKeySchedule())
+        .flatMap(each -> each.getValidGenerations(nowSeconds, KeySchedule.GRACE_SECONDS).stream())
+        .distinct()
         .anyMatch(generation -> generation.verifySignature(zone, message, signature));
   }
 
@@ -247,7 +231,7 @@ public final class Keyring {
             ? null
             : KeyGrant.open(
                 sealed, network.getSignerKey(), enrollment.holderKey(), staticPrivateKey);
-    return enrollment == null || grant == null ? null : enrollment.applyGrant(grant, keyFile);
+    return enrollment == null || grant == null ? null : enrollment.applyGrant(grant, network);
   }
 
   /** Returns the X25519 private key of a courier's or a hub's code; null for any other node. */
@@ -301,7 +285,7 @@ public final class Keyring {
   }
 
   EnrollmentStatus getStatus(long nowSeconds, Map<Long, CodeState> issuedCodes) {
-    KeySchedule schedule = role == Role.RELAY ? heldSchedule : keyFile.getKeySchedule();
+    KeySchedule schedule = role == Role.RELAY ? heldSchedule : network.getKeySchedule();
     int generation = schedule.isEmpty() ? 0 : schedule.getCurrentGeneration(nowSeconds).number();
     Village village = home == null || isHub() ? null : network.getZoneMap().findVillage(home);
     return new EnrollmentStatus(
@@ -325,7 +309,7 @@ public final class Keyring {
     if (enrollment == null) {
       return State.MISSING;
     }
-    return enrollment.isRevokedIn(keyFile) ? State.REVOKED : State.ENROLLED;
+    return enrollment.isRevokedIn(network) ? State.REVOKED : State.ENROLLED;
   }
 
   /** Returns the held ticket until it is redeemed, is refused or expires. */
@@ -346,7 +330,7 @@ public final class Keyring {
   public @Nullable KeyGeneration findLackingGeneration(NetworkFile file) {
     return file.getKeySchedule().generations().stream()
         .filter(each -> lacksRelayGeneration(each.number()))
-        .filter(keyFile.getKeySchedule()::isFollowedBy)
+        .filter(network.getKeySchedule()::isFollowedBy)
         .findFirst()
         .orElse(null);
   }

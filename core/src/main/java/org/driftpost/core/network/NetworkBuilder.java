@@ -383,7 +383,8 @@ public final class NetworkBuilder {
     Set<Integer> numbers = new TreeSet<>(offices.listRevokedNumbers());
     keySchedule.generations().stream()
         .filter(generation -> generation.number() > 0 && !generation.isIssued())
-        .forEach(each -> numbers.add(RevocationNumbers.deriveForRotation(signerKey, each)));
+        .map(each -> RevocationNumbers.deriveForRotation(signerKey, each, keyHolders.keySet()))
+        .forEach(numbers::add);
     keyHolders.keySet().forEach(holder -> numbers.remove(holder.number()));
     numbers.removeAll(hubs.keySet());
     revokedCertificates.addAll(numbers);

@@ -376,23 +376,6 @@ public final class NetworkFile {
     return isUnchanged ? this : reduced;
   }
 
-  /**
-   * Returns whether this file has rotated the newest keys of {@code other}, for the same zones. Its
-   * keys then exclude every device that either file revokes.
-   */
-  public boolean continuesKeysOf(NetworkFile other) {
-    KeyGeneration otherNewest = other.keySchedule.getNewestGeneration();
-    boolean knowsNewest =
-        otherNewest.number() == 0
-            || isRevoked(RevocationNumbers.deriveForRotation(signerKey, otherNewest))
-            || keySchedule.generations().stream().anyMatch(otherNewest::hasSameKeys);
-    return knowsNewest
-        && keySchedule.getNewestNumber() > otherNewest.number()
-        && Arrays.equals(
-            sections.open(Sections.ZONES).readRemaining(),
-            other.sections.open(Sections.ZONES).readRemaining());
-  }
-
   /** Undoes {@link #applyRevocations}. */
   public NetworkFile getSignedFile() {
     return isReduced ? decode(encoded.array()) : this;

@@ -102,6 +102,20 @@ class MissedRevocationTest {
     assertThat(afterHub).allMatch(file -> file.getGatewayKeys().hubs().isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void missedFileReturnsIfOnlyOnePhoneHasAFix(boolean holderHasFix) {
+    NetworkFile latest = revokeNumber(revokeNumber(network.file, 7), 8);
+    TestDevice holder = holderHasFix ? network.addPhone(0) : network.addPhoneWithoutFix(0);
+    TestDevice operator = holderHasFix ? network.addPhoneWithoutFix(0) : network.addPhone(0);
+    holder.node.updateNetwork(missed);
+    operator.node.updateNetwork(latest);
+
+    meetRepeatedly(holder, operator);
+
+    assertThat(operator.node.getMissedNetwork()).isSameAs(missed);
+  }
+
   @Test
   void missedRotationReturns() {
     NetworkFile rotated =

@@ -21,6 +21,7 @@ import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
 import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -120,16 +121,22 @@ class OperatedNetworkTest {
   }
 
   @Test
-  void phoneWithoutAFixGivesOneWithAFixOnlyAnUpdateThatRevokes() {
+  void phoneWithoutAFixWithholdsOnlyAnUpdateThatChangesTheEditionAndRevokesNothing() {
     TestDevice sender = network.addPhoneWithoutFix(0);
     TestDevice receiver = network.addPhone(0);
     NetworkFile plain = NetworkBuilder.startUpdate(SIGNING_KEY, network.file).build();
+    NetworkFile withSetting =
+        NetworkBuilder.startUpdate(SIGNING_KEY, plain).set(Setting.MAX_RESENDS, 3).build();
     NetworkFile revoking =
-        NetworkBuilder.startUpdate(SIGNING_KEY, plain).revokeCertificate(7).build();
+        NetworkBuilder.startUpdate(SIGNING_KEY, withSetting).revokeCertificate(7).build();
 
     sender.node.updateNetwork(plain);
     network.meet(sender, receiver);
-    assertThat(receiver.node.getNetwork()).isSameAs(network.file);
+    assertThat(receiver.node.getNetwork()).isSameAs(plain);
+
+    sender.node.updateNetwork(withSetting);
+    network.meet(sender, receiver);
+    assertThat(receiver.node.getNetwork()).isSameAs(plain);
 
     sender.node.updateNetwork(revoking);
     network.meet(sender, receiver);

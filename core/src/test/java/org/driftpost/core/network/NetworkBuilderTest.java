@@ -26,7 +26,8 @@ class NetworkBuilderTest {
   void numberOfARotationRevokesNoHolder() {
     NetworkFile first = NetworkFixtures.createPairedBuilder(2).build();
     int number =
-        RevocationNumbers.deriveForRotation(first.getSignerKey(), new KeyGeneration(1, 1000));
+        RevocationNumbers.deriveForRotation(
+            first.getSignerKey(), new KeyGeneration(1, 1000), List.of());
     KeyHolder holder = new KeyHolder(number, KeyHolder.Kind.RELAY, List.of(new Position(0, 0)));
     Supplier<NetworkBuilder> startRotation =
         () -> NetworkBuilder.startUpdate(NetworkFixtures.SIGNING_KEY, first).addKeyGeneration(1000);

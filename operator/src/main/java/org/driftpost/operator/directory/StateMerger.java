@@ -258,38 +258,47 @@ final class StateMerger {
   @Nullable Duration findRotationOverlap(OperatorState next, Instant now) {
     KeySchedule baseSchedule = base.network().getKeySchedule().addFirstGeneration();
     KeyGeneration baseCurrent = baseSchedule.getCurrentGeneration(now.getEpochSecond());
+    KeySchedule mergedSchedule = merged.network().getKeySchedule().addFirstGeneration();
+    // A relay of release 0.5.0 uses the highest number that has started, and refuses lower ones.
+    if (mergedSchedule.getCurrentGeneration(now.getEpochSecond()).number() > baseCurrent.number()) {
+      return Duration.ZERO;
+    }
     boolean excludesPhone =
         Stream.concat(base.listKeyHolders().stream(), merged.listKeyHolders().stream())
             .filter(
                 holder -> holder.kind() != Kind.RELAY && !base.network().isRevoked(holder.number()))
             .map(holder -> holder.number())
             .anyMatch(Predicate.not(next.collectHolderNumbers()::contains));
-    for (KeyGeneration generation :
-        merged.network().getKeySchedule().getValidGenerations(now.getEpochSecond(), 0)) {
+    for (KeyGeneration generation : mergedSchedule.getValidGenerations(now.getEpochSecond(), 0)) {
       long startSeconds = generation.startSeconds();
       // Two copies that each replace one pending generation get the same keys, for other holders.
       boolean isShared =
           baseSchedule.generations().stream()
-              .anyMatch(each -> each.hasSameKeys(generation) && keepsExclusions(each, generation));
+              .filter(generation::hasSameKeys)
+              .anyMatch(
+                  each ->
+                      keepsExclusions(each, generation, merged)
+                          && keepsExclusions(generation, each, base));
       if (generation.number() > 0
           && !isShared
           && (excludesPhone
               || startSeconds >= baseCurrent.startSeconds()
-              || !keepsExclusions(baseCurrent, generation))) {
+              || !keepsExclusions(baseCurrent, generation, merged))) {
         return Duration.ofSeconds(Math.max(0, startSeconds - now.getEpochSecond()));
       }
     }
-    // A relay of release 0.5.0 uses the highest number that it has had.
-    boolean hasHigherNumber =
-        merged.network().getKeySchedule().getNewestNumber() > baseSchedule.getNewestNumber();
-    return excludesPhone || hasHigherNumber ? NetworkUpdate.DEFAULT_OVERLAP : null;
+    return excludesPhone ? NetworkUpdate.DEFAULT_OVERLAP : null;
   }
 
-  /** Returns whether the first omits each revoked holder that the merged copy's omits. */
-  private boolean keepsExclusions(KeyGeneration baseGeneration, KeyGeneration mergedGeneration) {
-    return merged.network().getRevokedNumbers().stream()
-        .filter(number -> baseGeneration.records().containsKey(number))
-        .allMatch(number -> mergedGeneration.records().containsKey(number));
+  /**
+   * Returns whether {@code tested} omits each holder that {@code copy} revokes and its {@code
+   * reference} omits.
+   */
+  private static boolean keepsExclusions(
+      KeyGeneration tested, KeyGeneration reference, OperatorState copy) {
+    return copy.network().getRevokedNumbers().stream()
+        .filter(number -> tested.records().containsKey(number))
+        .allMatch(number -> reference.records().containsKey(number));
   }
 
   /** Returns what the operator must know before signing {@code next}. */
