@@ -10,6 +10,8 @@
 
 **Failed attempt.** The wall clock's last reading alone ended messages that only a second jump had expired, which `PowerOffTest` showed.
 
+**Changed check.** The simulator demanded the bug: in seed 5000000000176, the delivery of a 72 h message that was 87 h old at the correction. It now expects a new TTL only if the true one had not passed by then.
+
 **Cost.** A message that has expired in downtime under the wrong date, or within about an hour before the correction, is still sent.
 
 **Test.** `WithdrawnDateTest.messageThatHasExpiredUnderALateDateStaysExpired`.

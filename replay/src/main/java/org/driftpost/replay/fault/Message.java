@@ -119,14 +119,17 @@ final class Message {
 
   /**
    * Returns the time until which it must live. Only a message from a clock that was ahead may end
-   * before its first expiry, and then a whole TTL after the correction.
+   * before its first expiry, and then a whole TTL after the correction, unless its TTL had passed
+   * before that.
    */
   long getExpirySeconds() {
     if (receivedExpirySeconds != 0) {
       return receivedExpirySeconds;
     }
-    return (createdSeconds > sentMillis / 1000 ? getEarliestDateSeconds() : createdSeconds)
-        + ttlSeconds;
+    long sentSeconds = sentMillis / 1000;
+    long dateSeconds = createdSeconds > sentSeconds ? getEarliestDateSeconds() : createdSeconds;
+    boolean hadExpired = dateSeconds < createdSeconds && sentSeconds + ttlSeconds <= dateSeconds;
+    return (hadExpired ? sentSeconds : dateSeconds) + ttlSeconds;
   }
 
   /** Returns false if the sender cannot have stated {@code expirySeconds}. */
