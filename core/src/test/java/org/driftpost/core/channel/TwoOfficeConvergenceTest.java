@@ -11,10 +11,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories in which workers have a row at either office, at both or at none. Each office
@@ -60,6 +62,14 @@ class TwoOfficeConvergenceTest extends OfficeFixture {
 
     checkTeammates();
     checkRetiredPhones();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WR2: a phone that was replaced twice stays unconnected to a teammate",
+      withExceptions = AssertionError.class)
+  void teammateReachesAPhoneAfterTwoReplacementsAndTransfers() {
+    teammatesAreReachableAndRetiredPhonesReadNothing(7082);
   }
 
   private void runStep(SplittableRandom random) {
