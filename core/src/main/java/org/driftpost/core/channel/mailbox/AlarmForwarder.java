@@ -11,6 +11,7 @@ import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.AlarmSpace.Access;
 import org.driftpost.core.time.NodeClock;
 
 /**
@@ -100,7 +101,7 @@ final class AlarmForwarder {
     int ttlSeconds = (int) entry.getLatest().getTtlSeconds();
     for (long id : ids) {
       store.records.callForAlarm(
-          () -> composer.send(id, text, ttlSeconds, null, true, entry.getAlarm()));
+          Access.ALL, () -> composer.send(id, text, ttlSeconds, null, true, entry.getAlarm()));
     }
     if (!ids.isEmpty()) {
       // Without the flag, a copy that the owner deletes would return.
