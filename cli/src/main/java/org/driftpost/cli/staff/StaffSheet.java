@@ -215,6 +215,10 @@ final class StaffSheet {
     Map<String, List<Row>> rowsById = groupRows(typedRows, entry -> StaffKeys.getIdKey(entry.id()));
     Map<String, List<Row>> rowsByName =
         groupRows(typedRows, entry -> StaffKeys.getNameKey(entry.name()));
+    boolean hasNameNa =
+        typedRows.stream()
+            .map(Row::entry)
+            .anyMatch(entry -> entry.name().equals("Na") || entry.village().equals("Na"));
     RowErrors errors = new RowErrors(file);
     List<Row> rows = new ArrayList<>();
     for (int index = 0; index < typedRows.size(); index++) {
@@ -235,6 +239,13 @@ final class StaffSheet {
                     splitLists(row, listCell, listCells).stream()
                         .map(name -> unifySpelling(lists, name))
                         .toList());
+            if (!hasNameNa && (entry.team().equals("Na") || entry.lists().contains("Na"))) {
+              throw createError(
+                  row,
+                  "the group %s may be an empty cell; empty it, or write %s",
+                  "Na",
+                  "\"Na team\"");
+            }
             String error = entry.findError();
             if (error != null) {
               throw new MalformedDataException(row.location() + ": " + error);

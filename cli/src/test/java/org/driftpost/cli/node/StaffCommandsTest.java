@@ -346,6 +346,8 @@ class StaffCommandsTest {
   void namesThatResembleAnEmptyCellAreKept() throws IOException {
     assertThat(sync(HEADER + "1,Na,Ridge,nan,NA,null\n2,B,Ridge,Na,Na,Nan\n3,C,Ridge,#1,-,\n"))
         .contains("Teams: 2. Lists: 1. Workers with a supervisor: 1.");
+    office.checkFailure(
+        1, "may be an empty cell", "staff", "sync", writeSheet(HEADER + "1,A,Ridge,Na"));
   }
 
   @Test

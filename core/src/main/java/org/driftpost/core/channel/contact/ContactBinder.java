@@ -200,8 +200,9 @@ record ContactBinder(
         worker.preferSubject(subject);
         worker.blockSerial = departed.blockSerial;
         unblock(worker);
+        // The printed card stays valid, and counts as later than the block.
+        worker.invitationSerial = worker.unblockSerial;
         contacts.save(worker);
-        inviteAgain(worker);
         return;
       }
     }

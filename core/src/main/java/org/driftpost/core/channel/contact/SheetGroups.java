@@ -273,8 +273,8 @@ final class SheetGroups {
     for (GroupRecord part : renamed) {
       ContactRecord label = contacts.find(part.id);
       if (label != null && label.isListed()) {
+        // A rename is a guess, so a program that uses the old name must not reach the new members.
         label.formerNames.clear();
-        label.formerNames.add(label.name);
         open(part);
       } else {
         groups.save(part);
