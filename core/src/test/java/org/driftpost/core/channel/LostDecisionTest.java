@@ -144,6 +144,29 @@ class LostDecisionTest extends GroupFixture {
   }
 
   @Test
+  void unblockDuringACatchUpEndsTheBlockOfAContactThatTheBackupLacks() {
+    alice.getMessenger().createGroup("own", List.of("ben"), false);
+    exchangeAll(RECEIPT_HOURS);
+    MemoryStorage teamBackup = alice.storage.copy();
+    TestEndpoint dawa = createEndpoint();
+    connect(cai, "cai", dawa, "dawa");
+    cai.getMessenger().createGroup("group", List.of("alice", "dawa"), false);
+    exchangeAll(1);
+    List.of(alice, dawa).forEach(GroupFixture::acceptGroup);
+    exchangeAll(RECEIPT_HOURS);
+    alice.getMessenger().removeContact("dawa");
+    exchangeAll(RECEIPT_HOURS);
+    restore(alice, teamBackup);
+    exchangeAll(RECEIPT_HOURS, ben);
+    acceptGroup(alice);
+
+    alice.getMessenger().unblockContact(alice.getMessenger().listBlockedContacts().get(0).id());
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listBlockedNames()).isEmpty();
+  }
+
+  @Test
   void decisionsOfSeveralPagesReturn() {
     long benId = alice.getContact("ben").id();
     for (int count = 0; count < 15; count++) {

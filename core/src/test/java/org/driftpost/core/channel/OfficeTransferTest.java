@@ -117,6 +117,8 @@ class OfficeTransferTest extends OfficeFixture {
     TestEndpoint next = scanCard(createPhone(), south, "bina");
     settle();
     asha.send("Bina", "text");
+    asha.confirmContact("Bina");
+    settle();
     next.send("Asha", "reply");
     settle();
 
@@ -160,10 +162,26 @@ class OfficeTransferTest extends OfficeFixture {
 
     addAtSouth(asha, "Asha", "Blue");
     asha.send("Bina", "text");
+    asha.confirmContact("Bina");
     settle();
 
     assertThat(describeInbox(bina)).isEmpty();
     assertThat(describeInbox(next)).containsExactly("Asha: text");
+  }
+
+  @Test
+  void contactDoesNotFollowTheCardOfANamesake() {
+    addAtSouth(asha, "Asha", "Blue");
+    addAtSouth(bina, "Bina", "Green");
+
+    south.getMessenger().replaceContact("Bina");
+    TestEndpoint namesake = scanCard(createPhone(), south, "bina");
+    settle();
+    asha.send("Bina", "text");
+    settle();
+
+    assertThat(describeInbox(namesake)).isEmpty();
+    assertThat(asha.getContact("Bina").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
   }
 
   @Test

@@ -25,8 +25,14 @@ record Decision(long position, Kind kind, long contactId, long deviceId) {
 
   boolean isSupersededBy(Decision other) {
     return other.position > position
-        && other.contactId == contactId
+        // A contact that facts have added again after a restore has another ID.
+        && (other.contactId == contactId
+            || (isBlockOf(other.deviceId) && other.kind == Kind.UNBLOCK))
         && (kind != Kind.REPLACE || (other.kind == Kind.REBIND && other.deviceId == deviceId));
+  }
+
+  boolean isBlockOf(long otherDeviceId) {
+    return kind == Kind.BLOCK && deviceId != 0 && deviceId == otherDeviceId;
   }
 
   void encode(ByteBuffer output) {

@@ -132,7 +132,10 @@ final class DecisionLog implements StateNotices.Source {
   /** Returns whether an unblock that has yet to return may have ended the contact's block. */
   boolean hasPendingBlock(ContactRecord contact) {
     return pending.stream()
-        .anyMatch(each -> each.kind() == Decision.Kind.BLOCK && each.contactId() == contact.id);
+        .anyMatch(
+            each ->
+                each.isBlockOf(contact.deviceId)
+                    || (each.kind() == Decision.Kind.BLOCK && each.contactId() == contact.id));
   }
 
   void markPendingContacts() {

@@ -2,7 +2,6 @@ package org.driftpost.core.channel.contact;
 
 import java.util.List;
 import java.util.stream.Collectors;
-import org.driftpost.core.channel.api.StaffKeys;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -34,18 +33,17 @@ record OfficeFollower(
 
   /**
    * An office that has never introduced the contact knows only its device, which may have used
-   * another worker's card by mistake. If the two offices' names differ, the owner decides.
+   * another worker's card by mistake. The two workers may be namesakes, so the owner decides.
    */
   private boolean isSameWorker(ContactRecord contact, Fact origin, Fact offer) {
     long officeId = offer.getLog().issuerId();
     return origin.getLog().issuerId() == officeId
-        || StaffKeys.getNameKey(origin.getProfile().name())
-            .equals(StaffKeys.getNameKey(offer.getProfile().name()))
         || rules.facts().listMembers(contact.deviceId).stream()
             .anyMatch(
                 member ->
                     member.getLog().issuerId() == officeId
-                        && member.findFirstBind(contact.deviceId) != null);
+                        && (member.findFirstBind(contact.deviceId) != null
+                            || groups.find(member.getLog()) != null));
   }
 
   /** Returns the contacts whose waivers can depend on the answers of {@code officeId}. */
