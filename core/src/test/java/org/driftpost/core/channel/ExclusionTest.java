@@ -341,6 +341,42 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
+  void lostListWaitsForOtherMembersAfterTheAnswerOfARemovedOne() {
+    MemoryStorage backup = alice.storage.copy();
+    createGroup(true, "ben", "cai");
+    setMembers("ben");
+    exchangeAll(RECEIPT_HOURS, cai);
+    inFlight.clear();
+    restore(alice, backup);
+    exchangeAll(2 * RECEIPT_HOURS, ben);
+    assertThat(listMemberNames(alice)).containsExactly("cai");
+
+    alice.confirmContact("group");
+    alice.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS, ben);
+    exchangeAll(3 * 24);
+
+    assertThat(cai.receiveTexts()).isEmpty();
+    assertThat(ben.receiveTexts()).containsExactly("hello");
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+  }
+
+  @Test
+  void returnedListCatchesUpAsAnyOtherAfterTheNextRestore() {
+    MemoryStorage backup = alice.storage.copy();
+    createGroup(true, "ben");
+    restore(alice, backup);
+    exchangeAll(4 * 24);
+    alice.confirmContact("group");
+    restore(alice, alice.storage.copy());
+
+    alice.send("group", "hello");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
   void ownerThatDeclinesALostListEndsItsMemberships() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(true, "ben");

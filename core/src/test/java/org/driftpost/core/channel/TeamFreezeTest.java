@@ -135,6 +135,34 @@ class TeamFreezeTest extends GroupFixture {
     assertThat(ben.getContact("group").problem()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportAndWithdrawalReachAMemberThatTheReporterLacked(boolean isWithdrawn) {
+    TestEndpoint eli = addContact("eli");
+    setMembers("ben", "cai", "dawa", "eli");
+    exchangeAll(2, cai);
+    acceptGroup(eli);
+    exchangeAll(RECEIPT_HOURS, cai);
+    clock.advanceSeconds(1);
+    String invitation = cai.getMessenger().replaceContact("alice");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "cai", "dawa", "eli", "mallory");
+    exchangeAll(2);
+    acceptGroup(mallory);
+    exchangeAll(RECEIPT_HOURS);
+    eli.restart();
+    assertThat(eli.getContact("group").problem()).isEqualTo(Contact.Problem.ROSTER_FROZEN);
+    if (isWithdrawn) {
+      alice.getMessenger().acceptInvitation("cai", invitation);
+      exchangeAll(2 * RECEIPT_HOURS);
+    }
+
+    sendToTeam(eli, "hello");
+
+    assertThat(ben.receiveTexts()).containsExactly("hello");
+    assertThat(mallory.receiveTexts()).hasSize(isWithdrawn ? 1 : 0);
+  }
+
   @Test
   void memberCannotPreventItsOwnRemovalByAFalseReport() {
     reportReplacement(dawa, "alice", "ben");
