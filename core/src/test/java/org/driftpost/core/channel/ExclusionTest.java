@@ -348,13 +348,13 @@ class ExclusionTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS, cai);
     inFlight.clear();
     restore(alice, backup);
-    exchangeAll(2 * RECEIPT_HOURS, ben);
+    meetAll(ben);
     assertThat(listMemberNames(alice)).containsExactly("cai");
 
     alice.confirmContact("group");
     alice.send("group", "hello");
-    exchangeAll(RECEIPT_HOURS, ben);
-    exchangeAll(3 * 24);
+    exchangeAll(2, ben);
+    exchangeAll(2 * 24);
 
     assertThat(cai.receiveTexts()).isEmpty();
     assertThat(ben.receiveTexts()).containsExactly("hello");
@@ -371,7 +371,7 @@ class ExclusionTest extends GroupFixture {
     restore(alice, alice.storage.copy());
 
     alice.send("group", "hello");
-    exchangeAll(2 * RECEIPT_HOURS);
+    exchangeAll(RECEIPT_HOURS);
 
     assertThat(ben.receiveTexts()).containsExactly("hello");
   }

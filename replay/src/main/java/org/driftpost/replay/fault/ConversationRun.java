@@ -427,6 +427,7 @@ final class ConversationRun {
           pending = listPending(firstProbeIndex);
         }
         if (pending.isEmpty()) {
+          owners.checkUndoneBlocks();
           return;
         }
       }

@@ -175,10 +175,7 @@ final class Owners {
   void recordReturnedBlocks() {
     for (Phone phone : phones) {
       for (Phone other : phone.formerlyBlocked) {
-        if (!phone.blockedOwners.contains(other.owner)
-            && phone.getMessenger().listBlockedContacts().stream()
-                .anyMatch(contact -> Phone.getBaseName(contact.name()).equals(other.owner))
-            && phone.findConnected(other) == null) {
+        if (hasUnexpectedBlock(phone, other)) {
           context.log("%s has its block of %s again", phone, other);
           recordBlock(phone, other, () -> {});
         }
@@ -186,7 +183,31 @@ final class Owners {
     }
   }
 
+  /** Follows a convergence, by which every replica has each unblock, and has returned it. */
+  void checkUndoneBlocks() {
+    for (Phone phone : phones) {
+      for (Phone other : phones) {
+        if (phone.recentlyUnblocked.remove(other)) {
+          phone.formerlyBlocked.remove(other);
+          phone.durablyUnblocked.add(other);
+        }
+        if (phone.durablyUnblocked.contains(other) && hasUnexpectedBlock(phone, other)) {
+          throw new Violation("block", "%s blocks %s again after its unblock", phone, other);
+        }
+      }
+    }
+  }
+
+  private static boolean hasUnexpectedBlock(Phone phone, Phone other) {
+    return !phone.blockedOwners.contains(other.owner)
+        && phone.getMessenger().listBlockedContacts().stream()
+            .anyMatch(contact -> Phone.getBaseName(contact.name()).equals(other.owner))
+        && phone.findConnected(other) == null;
+  }
+
   private void recordBlock(Phone phone, Phone other, Runnable command) {
+    phone.recentlyUnblocked.remove(other);
+    phone.durablyUnblocked.remove(other);
     cutOff(phone, other);
     phone.blockedOwners.add(other.owner);
     phone.formerlyBlocked.add(other);
@@ -208,6 +229,7 @@ final class Owners {
         context.recordEvent(Statistic.UNBLOCKED_CONTACTS, "%s unblocks %s", phone, other);
         phone.change(messenger -> messenger.unblockContact(contact.id()));
         phone.distrusted.remove(other);
+        phone.recentlyUnblocked.add(other);
         phone.blockedOwners.remove(owner);
         if (phone.mayConnect(other) && phone.findConnected(other) != null) {
           phone.addPeer(other);
@@ -462,6 +484,7 @@ final class Owners {
     phone.distrusted.clear();
     phone.distrusted.addAll(backup.distrusted());
     phone.blockedSuccessors.clear();
+    phone.recentlyUnblocked.clear();
     phone.blockedOwners.clear();
     phone.blockedOwners.addAll(backup.blockedOwners());
     phone.shownPosts.retainAll(backup.shownPosts());

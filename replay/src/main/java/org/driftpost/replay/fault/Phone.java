@@ -40,8 +40,14 @@ final class Phone implements Device.Observer {
   /** The workers whom it has blocked. No group connects it to their next device either. */
   final Set<String> blockedOwners = new HashSet<>();
 
-  /** The devices that any of its disks has blocked, so that a replica may return the block. */
+  /** The devices whose latest block has no replicated unblock, so that a replica may return it. */
   final Set<Phone> formerlyBlocked = new LinkedHashSet<>();
+
+  /** The devices that its present disk has unblocked since the last convergence. */
+  final Set<Phone> recentlyUnblocked = new HashSet<>();
+
+  /** The devices whose unblock has had a convergence to reach the replicas. */
+  final Set<Phone> durablyUnblocked = new LinkedHashSet<>();
 
   /** The next devices of those workers that were introduced to it, and must stay unconnected. */
   final Set<Phone> blockedSuccessors = new LinkedHashSet<>();

@@ -278,7 +278,7 @@ record FactReceiver(
         && roster.isOwned()
         && !group.isManaged
         && fact.getKind() == Fact.Kind.BIND
-        && !(roster.isOffered() || (group.sourceDeviceId != 0 && group.isCatchingUp()))
+        && !(roster.isOffered() || (roster.isLostList() && group.isCatchingUp()))
         && (previous == null
             || !(previous.isPresent()
                 || RosterChange.isAddedSinceRestore(previous, identity.getIncarnation())))

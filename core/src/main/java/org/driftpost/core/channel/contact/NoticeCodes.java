@@ -29,5 +29,8 @@ final class NoticeCodes {
   /** A {@link #FREEZE} of an earlier incarnation of the recipient. */
   static final int RETURNED_FREEZE = 28;
 
+  /** Another member's {@link #FREEZE}, for a member whose addition that one lacked. */
+  static final int FORWARDED_FREEZE = 29;
+
   private NoticeCodes() {}
 }

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +13,15 @@ import org.driftpost.core.channel.fact.FactLog;
 import org.driftpost.core.channel.fact.LogHead;
 import org.driftpost.core.channel.fact.LogId;
 import org.driftpost.core.channel.fact.Member;
+import org.driftpost.core.channel.fact.PositionSet;
 import org.driftpost.core.channel.wire.Fields;
+import org.jspecify.annotations.Nullable;
 
 /** The members' reports that a team's creator has lost its device, and their effect on the log. */
 final class TeamFreeze {
+  /** The sender of the report that this node forwards. No member has this ID: it has no effect. */
+  static final long FORWARDING_SENDER_ID = 1;
+
   private static final int VERSION = 1;
 
   /** The ordinal is stored, and the first two are wire codes. */
@@ -31,11 +37,49 @@ final class TeamFreeze {
    * @param version a position of the sender's own, which orders its reports
    * @param originId the device whose owner has replaced the creator's, or has told the sender so
    * @param position of the last fact that is known to precede the report
+   * @param statedPosition the reporter's own head, above which it tells no member
+   * @param isForwarded whether the sender passes on another member's report
    */
   record Report(
-      long senderId, long version, State state, long originId, long position, long seconds) {
+      long senderId,
+      long version,
+      State state,
+      long originId,
+      long position,
+      long seconds,
+      long statedPosition,
+      boolean isForwarded) {
+    Report(long senderId, long version, State state, long originId, long position, long seconds) {
+      this(senderId, version, state, originId, position, seconds, position, false);
+    }
+
+    /** A sender's own report and its forwarded one have independent versions. */
+    long getKey() {
+      return isForwarded ? ~senderId : senderId;
+    }
+
     Report withState(State nextState, long nextVersion) {
-      return new Report(senderId, nextVersion, nextState, originId, position, seconds);
+      return new Report(
+          senderId,
+          nextVersion,
+          nextState,
+          originId,
+          position,
+          seconds,
+          statedPosition,
+          isForwarded);
+    }
+
+    Report withSource(long nextStatedPosition, boolean nextIsForwarded) {
+      return new Report(
+          senderId,
+          version,
+          state,
+          originId,
+          position,
+          seconds,
+          nextStatedPosition,
+          nextIsForwarded);
     }
 
     void encode(ByteBuffer output) {
@@ -65,6 +109,8 @@ final class TeamFreeze {
   }
 
   final LogId logId;
+
+  /** By {@link Report#getKey}. */
   final Map<Long, Report> reportsBySender = new TreeMap<>();
 
   /** The devices that the owner has accepted although their addition follows a report. */
@@ -91,6 +137,33 @@ final class TeamFreeze {
       }
     }
     return new Effect(voidFacts, heldDeviceIds, senderId);
+  }
+
+  /**
+   * Returns what this node must forward, with the version 0, or null: the earliest report of
+   * another member, if that member lacked facts that precede it. No fact of {@code log} is void.
+   */
+  @Nullable Report selectForwardedReport(FactLog log, long ownId) {
+    PositionSet leaves = log.getInventory().leaves();
+    return reportsBySender.values().stream()
+        .filter(each -> each.senderId() != ownId && !each.isForwarded())
+        .filter(each -> each.state() != State.WITHDRAWN)
+        .filter(each -> wasMember(log, new LogHead(each.position(), leaves), each.senderId()))
+        .min(Comparator.comparingLong(Report::position))
+        .filter(each -> each.statedPosition() < each.position())
+        .map(
+            each ->
+                new Report(
+                    FORWARDING_SENDER_ID,
+                    0,
+                    State.ACTIVE,
+                    // The recipient lets the creator remove the origin.
+                    log.listMembers(each.originId()).isEmpty() ? each.senderId() : each.originId(),
+                    each.position(),
+                    each.seconds(),
+                    each.statedPosition(),
+                    false))
+        .orElse(null);
   }
 
   private static boolean wasMember(FactLog log, LogHead head, long deviceId) {
@@ -122,7 +195,10 @@ final class TeamFreeze {
   void encode(ByteBuffer output) {
     output.put((byte) VERSION).putLong(logId.issuerId()).putLong(logId.id());
     Ids.encode(output, acceptedDeviceIds);
-    reportsBySender.values().forEach(report -> report.encode(output.putLong(report.senderId())));
+    for (Report report : reportsBySender.values()) {
+      report.encode(output.putLong(report.senderId()));
+      Fields.putVarints(output, report.statedPosition(), report.isForwarded() ? 1 : 0);
+    }
   }
 
   static TeamFreeze decode(ByteBuffer input) {
@@ -130,8 +206,10 @@ final class TeamFreeze {
     TeamFreeze freeze = new TeamFreeze(new LogId(input.getLong(), input.getLong()));
     freeze.acceptedDeviceIds.addAll(Ids.decode(input));
     while (input.hasRemaining()) {
-      Report report = Report.decode(input.getLong(), input);
-      freeze.reportsBySender.put(report.senderId(), report);
+      Report report =
+          Report.decode(input.getLong(), input)
+              .withSource(Fields.getLongVarint(input), Fields.getVarint(input) != 0);
+      freeze.reportsBySender.put(report.getKey(), report);
     }
     return freeze;
   }

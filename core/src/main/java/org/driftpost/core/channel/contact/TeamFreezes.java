@@ -12,6 +12,7 @@ import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.FactLog;
 import org.driftpost.core.channel.fact.LogId;
+import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.fact.Position;
 import org.driftpost.core.channel.protocol.Arrival;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -108,6 +109,28 @@ final class TeamFreezes implements StateNotices.Source {
               rules.ownId(), version, State.ACTIVE, originId, position, clock.getWallSeconds()));
     }
     applyLostPosition(freeze);
+    updateForwardedReport(freeze, roster);
+  }
+
+  private void updateForwardedReport(TeamFreeze freeze, Roster roster) {
+    if (freeze.reportsBySender.isEmpty()) {
+      return;
+    }
+    Report known = freeze.reportsBySender.get(TeamFreeze.FORWARDING_SENDER_ID);
+    Report next =
+        freeze.selectForwardedReport(roster.log().withVoidFacts(fact -> false), rules.ownId());
+    if (known != null) {
+      // The lower stated position keeps each earlier recipient.
+      next =
+          next == null
+              ? known.withState(State.WITHDRAWN, known.version())
+              : next.withState(State.ACTIVE, known.version())
+                  .withSource(Math.min(known.statedPosition(), next.statedPosition()), false);
+    }
+    if (next != null && !next.equals(known)) {
+      store.requireSpace(0);
+      put(freeze, next.withState(next.state(), Math.max(next.version(), getFirstVersion()) + 1));
+    }
   }
 
   /** Moves the own report back to the position of the lost disk's report that it repeats. */
@@ -175,7 +198,9 @@ final class TeamFreezes implements StateNotices.Source {
   private static void decline(TeamFreeze freeze, long originId) {
     freeze.reportsBySender.replaceAll(
         (senderId, report) ->
-            report.state() == State.ACTIVE && (originId == 0 || report.originId() == originId)
+            report.state() == State.ACTIVE
+                    && senderId != TeamFreeze.FORWARDING_SENDER_ID
+                    && (originId == 0 || report.originId() == originId)
                 ? report.withState(State.DECLINED, report.version())
                 : report);
   }
@@ -199,6 +224,10 @@ final class TeamFreezes implements StateNotices.Source {
       if (own != null && group != null && isRecipient(Roster.of(group, rules), device.getId())) {
         bodies.add(encodeNotice(NoticeCodes.FREEZE, freeze.logId, own));
       }
+      Report forwarded = freeze.reportsBySender.get(TeamFreeze.FORWARDING_SENDER_ID);
+      if (forwarded != null && isForwardedTo(freeze.logId, forwarded, device.getId())) {
+        bodies.add(encodeNotice(NoticeCodes.FORWARDED_FREEZE, freeze.logId, forwarded));
+      }
       Report stated = freeze.reportsBySender.get(device.getId());
       if (stated != null && stated.state() == State.ACTIVE && device.getPeerIncarnation() != 0) {
         bodies.add(encodeNotice(NoticeCodes.RETURNED_FREEZE, freeze.logId, stated));
@@ -212,6 +241,20 @@ final class TeamFreezes implements StateNotices.Source {
             report.encode(output.put((byte) code).putLong(logId.id()).putLong(logId.issuerId())));
   }
 
+  /**
+   * Returns whether the device's addition precedes the report, and is above its reporter's head.
+   */
+  private boolean isForwardedTo(LogId logId, Report report, long deviceId) {
+    GroupRecord group = groups.find(logId);
+    Roster roster = group == null ? null : Roster.of(group, rules);
+    Member member =
+        roster != null && isRecipient(roster, deviceId) ? roster.findActiveMember(deviceId) : null;
+    Fact bind = member == null ? null : member.findBind();
+    return bind != null
+        && bind.getPosition() > report.statedPosition()
+        && (bind.getPosition() <= report.position() || report.state() == State.WITHDRAWN);
+  }
+
   private static boolean isRecipient(Roster roster, long deviceId) {
     return deviceId != roster.getCreatorId()
         && roster.findActiveMember(deviceId) != null
@@ -220,7 +263,9 @@ final class TeamFreezes implements StateNotices.Source {
 
   @Override
   public boolean handlesCode(int code) {
-    return code == NoticeCodes.FREEZE || code == NoticeCodes.RETURNED_FREEZE;
+    return code == NoticeCodes.FREEZE
+        || code == NoticeCodes.RETURNED_FREEZE
+        || code == NoticeCodes.FORWARDED_FREEZE;
   }
 
   @Override
@@ -229,7 +274,8 @@ final class TeamFreezes implements StateNotices.Source {
     long id = input.getLong();
     TeamFreeze freeze = getFreeze(new LogId(input.getLong(), id));
     Report stated = Report.decode(device.getId(), input);
-    Report previous = freeze.reportsBySender.get(device.getId());
+    stated = stated.withSource(stated.position(), body[0] == NoticeCodes.FORWARDED_FREEZE);
+    Report previous = freeze.reportsBySender.get(stated.getKey());
     if (body[0] == NoticeCodes.RETURNED_FREEZE) {
       applyReturnedReport(freeze, stated);
     } else if (previous == null
@@ -248,7 +294,9 @@ final class TeamFreezes implements StateNotices.Source {
               stated.state(),
               stated.originId(),
               position,
-              stated.seconds()));
+              stated.seconds(),
+              stated.position(),
+              stated.isForwarded()));
     }
   }
 
@@ -303,7 +351,7 @@ final class TeamFreezes implements StateNotices.Source {
   }
 
   private void put(TeamFreeze freeze, Report report) {
-    freeze.reportsBySender.put(report.senderId(), report);
+    freeze.reportsBySender.put(report.getKey(), report);
     save(freeze);
   }
 
