@@ -6,8 +6,10 @@
 
 **Cause.** "Added" and "added, then removed while the member was away" leave the same disks at the owner and at that member. This entry called a recovery impossible for that reason. But the list's first 8 members keep its removals, and the owner already relies on them for the members of its backup.
 
-**Fix.** A returned addition stays if one of those witnesses that precedes it has answered. Until then it waits, and at the end of the catch-up it is removed as before. A whole lost list is offered to its owner, as a lost team is, with the members that return it until its catch-up ends.
+**Fix.** A returned addition stays if one of those witnesses that precedes it has answered. Until then it waits, and at the end of the catch-up it is removed as before.
 
-**Cost.** A removal that has reached neither the member nor the witness is undone, as it is for a member of the backup. A lost list is offered again although the lost disk may have deleted it. Members whose contact the backup lacks do not return, so the simulator keeps its exemption for lost additions.
+**Still open.** A whole lost list ends. It was offered to its owner at first, as a lost team is, but then wrote to a removed member ([TT7](TT7.md)), so that part is undone.
 
-**Test.** `OpenRestoreBugTest.listMemberAddedAfterTheBackupSurvivesARestore`, `ExclusionTest.lostListIsOfferedToItsOwnerWithoutItsRemovedMembers`, `RestoredCreatorRosterTest.lostAdditionDoesNotReadmitAListMemberThatHasMissedItsRemoval`.
+**Cost.** A removal that has reached neither the member nor the witness is undone, as it is for a member of the backup. Members whose contact the backup lacks do not return, so the simulator keeps its exemption for lost additions.
+
+**Test.** `OpenRestoreBugTest.listMemberAddedAfterTheBackupSurvivesARestore`, `RestoredCreatorRosterTest.lostAdditionDoesNotReadmitAListMemberThatHasMissedItsRemoval`. `OpenRestoreBugTest.lostListIsOfferedToItsOwnerWithoutItsRemovedMembers` is expected to fail.

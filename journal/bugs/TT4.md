@@ -11,3 +11,5 @@
 **Cost.** If the lost disk's own Remove has reached nobody, it is repeated up to three days later. An Unblock that returns after the catch-up still leaves the member out.
 
 **Test.** `LostDecisionTest.outdatedReplicaRemovesNoMemberThatTheLostDiskHasAddedAgain`.
+
+The simulator excused any block that returned. It now rejects one whose unblock precedes a convergence.

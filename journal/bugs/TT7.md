@@ -6,10 +6,10 @@
 
 **Cause.** A catch-up ends when all known members have answered. A lost list knows only those that have answered.
 
-**Fix.** A lost list always has a silent member, as far as its owner can tell, so its catch-up runs to the timeout of 24 h. The list kept its mark of a lost one for good, so a second restore took lost additions without a witness. A restore of a backup that has the accepted list now clears the mark.
+**Failed attempt.** A lost list's catch-up always ran to its timeout of 24 h. The tester's case passed, but the simulator found messages that waited although every member had answered (seeds 1000000000041, 1000000000142 and 1000000000150). A true member that needs over 24 h, which is usual here, would still have been dropped, while the removed one read on. The timeout of 72 h equals the default TTL.
 
-**Rejected.** The timeout of 72 h equals the default TTL, so a message that is written at once would expire. Undoing the offer would end every lost list again.
+**Fix.** The offer is undone: a lost list ends, and its members are told, as in 0.5.0. That is less harmful than a wrong reader. It also removes an exception from the witness rule, which a returned list had kept for each later restore.
 
-**Cost.** The first messages to a returned list wait up to 24 h. If only a removed member answers in that time, it reads them, as with a list of the backup, and a member that answers later must be added again.
+**Cost.** The owner creates the list again. [K8](K8.md) is open for a whole list.
 
-**Test.** `ExclusionTest.lostListWaitsForOtherMembersAfterTheAnswerOfARemovedOne` and `returnedListCatchesUpAsAnyOtherAfterTheNextRestore`.
+**Test.** `ExclusionTest.lostListIsNotOfferedWithAMemberThatHasMissedItsRemoval`.

@@ -320,28 +320,7 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
-  void lostListIsOfferedToItsOwnerWithoutItsRemovedMembers() {
-    TestEndpoint dawa = addContact("dawa");
-    MemoryStorage backup = alice.storage.copy();
-    createGroup(true, "ben", "cai", "dawa");
-    setMembers("ben", "cai");
-    exchangeAll(RECEIPT_HOURS, dawa);
-    inFlight.clear();
-    restore(alice, backup);
-    exchangeAll(2 * RECEIPT_HOURS);
-    assertThat(alice.getContact("group").state()).isEqualTo(Contact.State.INTRODUCED);
-
-    alice.confirmContact("group");
-    alice.send("group", "hello");
-    exchangeAll(RECEIPT_HOURS);
-
-    assertThat(ben.receiveTexts()).containsExactly("hello");
-    assertThat(cai.receiveTexts()).containsExactly("hello");
-    assertThat(dawa.receiveTexts()).isEmpty();
-  }
-
-  @Test
-  void lostListWaitsForOtherMembersAfterTheAnswerOfARemovedOne() {
+  void lostListIsNotOfferedWithAMemberThatHasMissedItsRemoval() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(true, "ben", "cai");
     setMembers("ben");
@@ -349,40 +328,16 @@ class ExclusionTest extends GroupFixture {
     inFlight.clear();
     restore(alice, backup);
     meetAll(ben);
-    assertThat(listMemberNames(alice)).containsExactly("cai");
 
-    alice.confirmContact("group");
-    alice.send("group", "hello");
-    exchangeAll(2, ben);
-    exchangeAll(2 * 24);
-
-    assertThat(cai.receiveTexts()).isEmpty();
-    assertThat(ben.receiveTexts()).containsExactly("hello");
-    assertThat(listMemberNames(alice)).containsExactly("ben");
+    assertThat(alice.getMessenger().findContact("group")).isNull();
+    assertThat(getMembership(cai)).isEqualTo(Membership.REMOVED);
   }
 
   @Test
-  void returnedListCatchesUpAsAnyOtherAfterTheNextRestore() {
+  void ownerThatHasLostAListEndsItsMemberships() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(true, "ben");
     restore(alice, backup);
-    exchangeAll(4 * 24);
-    alice.confirmContact("group");
-    restore(alice, alice.storage.copy());
-
-    alice.send("group", "hello");
-    exchangeAll(RECEIPT_HOURS);
-
-    assertThat(ben.receiveTexts()).containsExactly("hello");
-  }
-
-  @Test
-  void ownerThatDeclinesALostListEndsItsMemberships() {
-    MemoryStorage backup = alice.storage.copy();
-    createGroup(true, "ben");
-    restore(alice, backup);
-    exchangeAll(RECEIPT_HOURS);
-    alice.getMessenger().declineContact(alice.getContact("group").id());
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);

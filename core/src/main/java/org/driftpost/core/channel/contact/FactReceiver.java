@@ -252,7 +252,7 @@ record FactReceiver(
           && countUnrequestedFacts(group.sourceDeviceId) >= MAX_UNREQUESTED_FACTS) {
         return false;
       }
-      if (group.isCatchingUp() && isUnconfirmedAddition(roster, fact)) {
+      if (group.isCatchingUp() && !group.isLeaving && isUnconfirmedAddition(roster, fact)) {
         return false;
       }
       addGroupFact(roster, fact);
@@ -268,8 +268,7 @@ record FactReceiver(
 
   /**
    * Returns whether {@code fact} adds a member to an own list by a lost disk, which may have
-   * removed it again. Only the witnesses know that. The owner answers for a whole list that was
-   * lost.
+   * removed it again. Only the witnesses know that.
    */
   private boolean isUnconfirmedAddition(Roster roster, Fact fact) {
     GroupRecord group = roster.group();
@@ -278,7 +277,6 @@ record FactReceiver(
         && roster.isOwned()
         && !group.isManaged
         && fact.getKind() == Fact.Kind.BIND
-        && !(roster.isOffered() || (roster.isLostList() && group.isCatchingUp()))
         && (previous == null
             || !(previous.isPresent()
                 || RosterChange.isAddedSinceRestore(previous, identity.getIncarnation())))

@@ -69,10 +69,6 @@ record GroupReconciler(
    * Bind, the owner is asked again.
    */
   void handleRestore(GroupRecord group) {
-    if (getRoster(group).isLostList() && !group.isCatchingUp() && !getRoster(group).isOffered()) {
-      // This backup has the list's witnesses.
-      group.sourceDeviceId = 0;
-    }
     group.catchUpSeconds = 0;
     if (!getRoster(group).isOwned()) {
       issueLeaves(getRoster(group));
@@ -116,12 +112,9 @@ record GroupReconciler(
       return;
     }
     boolean hasAnswer = false;
-    // A lost list can have members that are unknown here, and a member that is still invited here
-    // may have connected to the lost disk.
+    // A member that is still invited here may have connected to the lost disk.
     boolean awaitsAnswer =
-        roster.isLostList()
-            || (roster.isOwned()
-                && roster.log().getMembers().stream().anyMatch(this::isInvitedInBackup));
+        roster.isOwned() && roster.log().getMembers().stream().anyMatch(this::isInvitedInBackup);
     for (Device device : listAwaitedDevices(roster)) {
       boolean isAnswered = peers.hasAnswered(device, roster.log(), identity.getIncarnation());
       hasAnswer |= isAnswered;

@@ -91,8 +91,8 @@ record HeaderReceiver(
     group.acceptedLeaveCount = isOwned && group.isManaged ? 0 : GroupRecord.NOT_ACCEPTED;
     group.summary = isOwned ? null : header.summary();
     group.isDenied = header.isFromCreator() && header.isDenied();
-    // An office's list ends unless its sheet has it.
-    group.isLeaving = isOwned && header.isList() && header.isManaged();
+    // A lost list ends, unless an office's sheet has it: its sender may have missed its removal.
+    group.isLeaving = isOwned && header.isList();
     if (!header.isFromCreator() || arrival.opensWithKeyFromBackup()) {
       // Carriers repeat old notices, whose roster may be as outdated as a backup's.
       group.catchUpSeconds = clock.getNowSeconds();

@@ -39,11 +39,6 @@ record Roster(GroupRecord group, FactLog log, DeviceRules rules) {
     return group.isManaged && isOwned();
   }
 
-  /** Returns whether it is an own list that the backup lacked, and that a member has returned. */
-  boolean isLostList() {
-    return group.isList && !group.isManaged && isOwned() && group.sourceDeviceId != 0;
-  }
-
   long getCreatorId() {
     return group.logId.issuerId();
   }
