@@ -327,7 +327,7 @@ class ExclusionTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS, cai);
     inFlight.clear();
     restore(alice, backup);
-    meetAll(ben);
+    exchangeAll(RECEIPT_HOURS, ben);
 
     assertThat(alice.getMessenger().findContact("group")).isNull();
     assertThat(getMembership(cai)).isEqualTo(Membership.REMOVED);
