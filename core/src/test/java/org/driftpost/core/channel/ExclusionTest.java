@@ -320,33 +320,24 @@ class ExclusionTest extends GroupFixture {
   }
 
   @Test
-  void lostListIsOfferedToItsOwnerWithoutItsRemovedMembers() {
-    TestEndpoint dawa = addContact("dawa");
+  void lostListIsNotOfferedWithAMemberThatHasMissedItsRemoval() {
     MemoryStorage backup = alice.storage.copy();
-    createGroup(true, "ben", "cai", "dawa");
-    setMembers("ben", "cai");
-    exchangeAll(RECEIPT_HOURS, dawa);
+    createGroup(true, "ben", "cai");
+    setMembers("ben");
+    exchangeAll(RECEIPT_HOURS, cai);
     inFlight.clear();
     restore(alice, backup);
-    exchangeAll(2 * RECEIPT_HOURS);
-    assertThat(alice.getContact("group").state()).isEqualTo(Contact.State.INTRODUCED);
+    exchangeAll(RECEIPT_HOURS, ben);
 
-    alice.confirmContact("group");
-    alice.send("group", "hello");
-    exchangeAll(RECEIPT_HOURS);
-
-    assertThat(ben.receiveTexts()).containsExactly("hello");
-    assertThat(cai.receiveTexts()).containsExactly("hello");
-    assertThat(dawa.receiveTexts()).isEmpty();
+    assertThat(alice.getMessenger().findContact("group")).isNull();
+    assertThat(getMembership(cai)).isEqualTo(Membership.REMOVED);
   }
 
   @Test
-  void ownerThatDeclinesALostListEndsItsMemberships() {
+  void ownerThatHasLostAListEndsItsMemberships() {
     MemoryStorage backup = alice.storage.copy();
     createGroup(true, "ben");
     restore(alice, backup);
-    exchangeAll(RECEIPT_HOURS);
-    alice.getMessenger().declineContact(alice.getContact("group").id());
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);
