@@ -6,4 +6,4 @@
 
 **Cause.** Not diagnosed. It also occurs at e97f02af.
 
-**Open.** No test is marked as expected to fail.
+**Open.** `AlarmConvergenceTest.alarmOfARestoredPhoneReachesTheSupervisorsNewPhone` is expected to fail.

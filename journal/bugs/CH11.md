@@ -6,4 +6,4 @@
 
 **Cause.** `Voids.apply` defers the void while the author has no usable contact, and `DirectDelivery.applyItems` drops the rest of a record at the first deferred packet. The oldest item is first in every round.
 
-**Open.** No fix was tried, and no test shows it. It still occurs on real nodes of 0.6.0.
+**Open.** No fix was tried. `ReplacedMemberTest.cancelledPrivateMessageBlocksNoDirectTeamMessage` is expected to fail, and passes without the cancelled message. It still occurs on real nodes of 0.6.0.

@@ -8,4 +8,4 @@
   A second attempt carried them only if, by the monotonic clock, the process had started within the new day. A wrong step of 3 h at 22:45 meets that condition too for a process of 22:00, and the gateway still paused until noon.
   At the step, the gateway cannot tell a correction from a mistake.
 - **Cost:** A wrong step that is not reverted can pause the gateway, if it had a burst just before. The minutes are kept only in memory, so a restart before the correction still starts a new allowance.
-- **Test:** `DataBudgetTest.correctedBootDateChargesTodayWhatWasUsedSinceTheStart`, `clockStepOverMidnightChargesTheNextDayOnlyTheBytesSinceItsMidnight`
+- **Test:** `DataBudgetTest.correctedBootDateChargesTodayWhatWasUsedSinceTheStart`, `clockStepOverMidnightChargesTheNextDayOnlyTheBytesSinceItsMidnight`. For the restart, `DataBudgetTest.restartBeforeTheCorrectionOfTheBootDateKeepsTodaysUsage` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause.** `Directory.admit` refuses a copy that names a Bind with a later Remove. That rule keeps out what a removed member writes.
 
-**Open.** The sender sees the state, and can resend the message. No fix was tried, and no test shows it. It still occurs on real nodes of 0.6.0.
+**Open.** The sender sees the state, and can resend the message. No fix was tried. `DepartureTest.teamMessageThatAWorkerWroteBeforeReturningArrives` is expected to fail; it uses envelopes, since both messages arrived when the endpoints met directly after the return. It still occurs on real nodes of 0.6.0.

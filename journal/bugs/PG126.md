@@ -6,4 +6,4 @@
 
 **Cause.** `StaffReport` skips a message that has been resent, and its new attempt has not expired yet.
 
-**Open.** No fix was tried, and no test shows it.
+**Open.** No fix was tried. `StaffCommandsTest.workerStaysSilentAfterTheResendOfAnExpiredMessage` is expected to fail.

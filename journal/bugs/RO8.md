@@ -6,4 +6,4 @@
 
 **Cause.** `BlockLog` counts 24 envelopes for each dropped block, and uploads are padded.
 
-**Open.** A relay must not be able to tell padding from messages. [The manual](../../docs/operator-directory.md) now says what the figures follow, which is no fix. No test shows it.
+**Open.** A relay must not be able to tell padding from messages. [The manual](../../docs/operator-directory.md) now says what the figures follow, which is no fix. `BlockLogTest.visitsWithoutMessagesCountNoEvictedEnvelopes` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause.** `AttemptDates.correctTeamOrder` gives a new position to a message that a member already has. It acts from a lead of 45 h, and recipients accept 48 h. It came with the fixes of [HI9](HI9.md) and [CH7](CH7.md).
 
-**Open.** No fix was tried, and no test shows it.
+**Open.** No fix was tried. `WithdrawnDateTest.memberThatHasAMessageFromALateDateListsItBeforeTheNext` is expected to fail.

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaffCommandsTest {
   private static final String HEADER = "id,name,village,team,supervisor,lists\n";
@@ -406,5 +409,27 @@ class StaffCommandsTest {
     assertThat(desk.run("status")).contains("revoked this office");
     assertThat(TestNode.execute("network", "add-office", "Again", key, directory).err())
         .contains("revoked for ever");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/PG126.md", withExceptions = AssertionError.class)
+  void workerStaysSilentAfterTheResendOfAnExpiredMessage() throws Exception {
+    sync(HEADER + "1,Ram,Ridge,,,All\n");
+    TestNode phone = TestNode.create(root, "phone");
+    phone.run("invite", "accept", readCard("1"));
+    office.run("send", "Ram", "first");
+    office.meetUntil(phone, () -> office.listField("state", "outbox").equals(List.of("delivered")));
+    office.run("clock", "set", Instant.now().plus(Duration.ofHours(3)).toString());
+    String id = office.run("send", "All", "second", "--ttl=1h");
+    office.meetUntil(
+        TestNode.create(root, "carrier"),
+        () -> office.listField("state", "outbox", "--id", id).contains("sent"));
+    office.run("clock", "set", Instant.now().plus(Duration.ofHours(6)).toString());
+    int countBeforeResend = office.runJson("staff", "status").get(0).path("silent").size();
+
+    office.run("message", "resend", id);
+
+    int countAfterResend = office.runJson("staff", "status").get(0).path("silent").size();
+    assertThat(List.of(countBeforeResend, countAfterResend)).containsExactly(1, 1);
   }
 }

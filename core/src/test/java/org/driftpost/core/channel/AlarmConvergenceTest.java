@@ -20,10 +20,12 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random moves, departures, transfers, secondments, replaced phones and restores, after each of
@@ -117,6 +119,12 @@ class AlarmConvergenceTest extends OfficeFixture {
       exchangeAll(2 * SETTLE_HOURS);
       checkAlarms("alarm " + step, true);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/AR3.md", withExceptions = AssertionError.class)
+  void alarmOfARestoredPhoneReachesTheSupervisorsNewPhone() {
+    alarmArrivesOrItsAuthorWasWarned(191);
   }
 
   private void createWorkers(long seed, boolean hasInvitations) {

@@ -14,6 +14,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Removed rows, stolen cards, and stolen and restored offices. */
 class DepartureTest extends OfficeFixture {
@@ -398,5 +399,21 @@ class DepartureTest extends OfficeFixture {
     assertThat(describeInbox(dev)).contains("All: from the staff", "Blue: from the staff");
     assertThat(describeInbox(newChet)).contains("All: from the staff", "Red: from the staff");
     assertThat(describeInbox(chet)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/HI10.md", withExceptions = AssertionError.class)
+  void teamMessageThatAWorkerWroteBeforeReturningArrives() {
+    removeRow(north, "asha");
+    settle();
+    asha.send("Bina", "private");
+    asha.send("Red", "to the team");
+
+    putRows(north, createRow("Asha", "Red", "sita"));
+    scanCard(asha, north, "asha");
+    settle();
+    settle();
+
+    assertThat(bina.receiveTexts()).containsExactlyInAnyOrder("private", "to the team");
   }
 }

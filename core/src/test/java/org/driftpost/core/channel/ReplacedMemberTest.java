@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the replacement of a member's device does to another member's contacts. */
 class ReplacedMemberTest extends GroupFixture {
@@ -292,6 +293,24 @@ class ReplacedMemberTest extends GroupFixture {
 
       assertThat(dana.send("ben", "after the kill")).isNotZero();
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/CH11.md", withExceptions = AssertionError.class)
+  void cancelledPrivateMessageBlocksNoDirectTeamMessage() {
+    connect(ben, "ben", cai, "cai");
+    createGroup(false, "ben", "cai");
+    TestEndpoint newPhone = replaceDevice("ben");
+    exchangeAll(2);
+    acceptGroup(newPhone);
+    exchangeAll(RECEIPT_HOURS);
+    newPhone.getMessenger().cancelMessage(newPhone.send("cai", "cancelled"));
+    clock.advanceSeconds(1);
+    newPhone.send("group", "to the team");
+
+    meetAll(alice, ben, eli);
+
+    assertThat(cai.receiveTexts()).containsExactly("to the team");
   }
 
   private void exchangeAndAcceptGroup() {

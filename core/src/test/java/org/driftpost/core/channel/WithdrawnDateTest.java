@@ -261,6 +261,28 @@ class WithdrawnDateTest extends GroupFixture {
     assertThat(alice.receiveTexts()).containsExactly("text");
   }
 
+  @Test
+  @ExpectedToFail(value = "journal/bugs/TT9.md", withExceptions = AssertionError.class)
+  void memberThatHasAMessageFromALateDateListsItBeforeTheNext() {
+    SettableClock authorClock = new SettableClock(clock.getWallMillis());
+    alice = new TestEndpoint(authorClock, NETWORK, 1);
+    endpoints.set(0, alice);
+    TestEndpoint ben = addContact("ben");
+    alice.getMessenger().createGroup("group", List.of("ben"), false);
+    meetAll();
+    acceptGroup(ben);
+    meetAll();
+    authorClock.setWallMillis(clock.getWallMillis() + 47_000L * HOUR_SECONDS);
+    alice.send("group", "first");
+    ben.carry(alice.takeEnvelopes());
+    authorClock.setWallMillis(clock.getWallMillis());
+    alice.send("group", "second");
+
+    meetAll();
+
+    assertThat(describeConversation(ben, "group")).containsExactly("first", "second");
+  }
+
   private void stepDate(int dayCount) {
     alice.runDueTasks();
     clock.setWallMillis(clock.getWallMillis() + dayCount * 1000L * DAY_SECONDS);

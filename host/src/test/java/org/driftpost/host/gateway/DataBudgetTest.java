@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataBudgetTest implements Clock {
   private static final int WINDOW_BYTES = 24 * 1024;
@@ -176,6 +177,21 @@ class DataBudgetTest implements Clock {
     wallMillis += budget.getMillisUntilRelease();
 
     assertThat(budget.isExhausted()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/CL62.md", withExceptions = AssertionError.class)
+  void restartBeforeTheCorrectionOfTheBootDateKeepsTodaysUsage() throws IOException {
+    wallMillis += 12 * HOUR_MILLIS;
+    stepClock(-1);
+    DataBudget budget = openBudget();
+    budget.addTransfer(5_000_000);
+    budget.close();
+    budget = openBudget();
+
+    stepClock(1);
+
+    assertThat(budget.getUsedBytes()).isGreaterThanOrEqualTo(5_000_000);
   }
 
   private void stepClock(int days) {

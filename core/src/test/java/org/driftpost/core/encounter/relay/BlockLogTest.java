@@ -20,6 +20,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay's log under floods, disk faults and age. */
 class BlockLogTest {
@@ -302,6 +303,17 @@ class BlockLogTest {
     }
 
     assertThat(listFiles("cache-blocks-")).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/RO8.md", withExceptions = AssertionError.class)
+  void visitsWithoutMessagesCountNoEvictedEnvelopes() {
+    for (int hour = 0; hour < 12; hour++) {
+      network.meet(network.addPhone(0), relay);
+      network.clock.advanceSeconds(3600);
+    }
+
+    assertThat(relay.node.getCounters().get(Counter.ENVELOPES_EVICTED)).isZero();
   }
 
   private void uploadMessages() {
