@@ -253,6 +253,26 @@ class RecoveryTest(RapidProTestCase):
         self.bridge.start()
         self.wait_for_courier(texts)
 
+    def test_slow_success_after_fast_failures_keeps_the_order(self):
+        self.wait_for_cursor()
+        self.bridge.kill()
+        texts = ["first", "second", "third"]
+        for text in texts:
+            self.send_reports([text])
+        failed_texts = []
+
+        def fail_and_then_delay(text):
+            # The fifth request for the first text is over 5 s after the first, so a probe is due.
+            if failed_texts.count(texts[0]) < 4:
+                failed_texts.append(text)
+                return 503, ""
+            if text == texts[0]:
+                time.sleep(2)
+
+        self.courier.fault = fail_and_then_delay
+        self.bridge.start()
+        self.wait_for_courier(texts)
+
     def test_held_alarm_precedes_held_messages_after_a_restart(self):
         self.courier.fault = lambda text: (500, "")
         self.send_reports(["held"])

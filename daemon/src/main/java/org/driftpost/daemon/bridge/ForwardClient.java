@@ -46,6 +46,10 @@ final class ForwardClient {
     }
   }
 
+  boolean wasLastRequestSlow() {
+    return TimeUnit.NANOSECONDS.toMillis(lastRequestNanos) >= RequestTemplate.SLOW_RESPONSE_MILLIS;
+  }
+
   /** Returns the duration of the latest request. */
   long getLastRequestNanos() {
     return lastRequestNanos;

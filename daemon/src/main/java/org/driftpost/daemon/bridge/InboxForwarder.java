@@ -133,13 +133,15 @@ final class InboxForwarder {
 
   /**
    * A probe breaks the order if an outage ends between the start of this request and its own. So it
-   * does not wait for a slow failure.
+   * does not wait for a failure that was slow the last time too. After a fast one, a slow response
+   * is more likely the first success.
    */
   private @Nullable IOException forwardNext(JsonNode message) throws IOException {
     Stall current = stall;
     if (current == null || current.number != getNumber(message)) {
       return forwardMessage(message, true, SlowResponseHandler.NONE);
     }
+    boolean hasFailedSlowly = current.wasSlow;
     current.wasSlow = false;
     current.acceptedProbeNumber = null;
     return forwardMessage(
@@ -147,7 +149,9 @@ final class InboxForwarder {
         true,
         () -> {
           current.wasSlow = true;
-          sendProbeIfDue(current);
+          if (hasFailedSlowly) {
+            sendProbeIfDue(current);
+          }
         });
   }
 
@@ -169,6 +173,7 @@ final class InboxForwarder {
     if (current == null || current.number != number) {
       endStall();
       current = new Stall(number);
+      current.wasSlow = client.wasLastRequestSlow();
       stall = current;
       stalledNumbers.add(number);
     }
@@ -198,6 +203,7 @@ final class InboxForwarder {
   private void sendProbeIfDue(Stall current) throws IOException {
     JsonNode probe = current.schedule.isProbeDue(System.nanoTime()) ? findProbe(current) : null;
     if (probe != null) {
+      current.probeCount++;
       current.schedule.recordProbe(System.nanoTime());
       if (forwardOutOfOrder(probe) == null) {
         current.acceptedProbeNumber = getNumber(probe);
@@ -210,7 +216,7 @@ final class InboxForwarder {
    * Skips accepted ones, which say nothing about the far end's present state.
    */
   private @Nullable JsonNode findProbe(Stall current) throws IOException {
-    if (current.probeCount++ % 2 == 1) {
+    if (current.probeCount % 2 == 1) {
       JsonNode newest = cursor.findNewestMessage();
       if (getNumber(newest) > current.number && !cursor.isAcceptedAhead(newest)) {
         return newest;

@@ -47,7 +47,7 @@ public record RequestTemplate(
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)localhost|127(\\.\\d+){3}|\\[::1\\]");
   private static final int TIMEOUT_MILLIS = 30_000;
-  private static final int SLOW_RESPONSE_MILLIS = 1000;
+  static final int SLOW_RESPONSE_MILLIS = 1000;
   private static final int MAX_RESPONSE_BYTES = 16 * 1024;
 
   /** These usually concern one message only. Any other failure may be an outage. */
