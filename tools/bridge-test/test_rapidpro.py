@@ -259,12 +259,12 @@ class RecoveryTest(RapidProTestCase):
         texts = ["first", "second", "third"]
         for text in texts:
             self.send_reports([text])
-        failed_texts = []
+        requested_texts = []
 
         def fail_and_then_delay(text):
-            # The fifth request for the first text is over 5 s after the first, so a probe is due.
-            if failed_texts.count(texts[0]) < 4:
-                failed_texts.append(text)
+            # The outage ends at the fifth request for the first text, during which a probe is due.
+            requested_texts.append(text)
+            if requested_texts.count(texts[0]) < 5:
                 return 503, ""
             if text == texts[0]:
                 time.sleep(2)
