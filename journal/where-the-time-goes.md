@@ -180,3 +180,10 @@ Generating the scenario took 211 s at scale 2.5 and 46 s at scale 1, on differen
 The machines were slower than planned, and a run with gateways took half as long again. Starting nine full-size runs at once, without a margin, was the mistake.
 
 **What stands in the way of twice the limit:** an encounter's own CPU time, which is 7 times the limit with a [flat profile](speed-floors.md#what-stands-in-the-way); and with gateways the chain of 1,480 s, which alone is 5.7 times the limit.
+
+## Questions before the speed work of 0.6.0
+
+One machine holds none of these weeks, and small maps have neither the large stores nor the losses between districts:
+
+1. Where does the time of `survey` go at full size, and what is its own limit?
+2. What does 0.5.0 deliver on `harvest` with random bytes, and at three times the load on four districts? The published rows had texts that are not public, or earlier routing, so they are no baseline.
