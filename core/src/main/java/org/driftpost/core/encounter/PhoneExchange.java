@@ -8,6 +8,7 @@ import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.MalformedDataException;
@@ -31,7 +32,16 @@ final class PhoneExchange implements Round {
   /** Announcement bytes minus all other bulk bytes; the kind that is behind goes next. */
   private long announcementLeadBytes;
 
-  PhoneExchange(LinkSession session, int roundNumber, Role peerRole, Forwarding forwarding) {
+  /** What both sides have stated. Only two residents can have more than the base. */
+  final Revision revision;
+
+  PhoneExchange(
+      LinkSession session,
+      int roundNumber,
+      Role peerRole,
+      Forwarding forwarding,
+      Revision revision) {
+    this.revision = revision;
     this.session = session;
     this.forwarding = forwarding;
     node = session.node();

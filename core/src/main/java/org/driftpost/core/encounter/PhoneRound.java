@@ -6,6 +6,7 @@ import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
@@ -60,7 +61,7 @@ final class PhoneRound implements Round {
     if (kind == RecordKind.SIGNATURE) {
       handleSignature(RecordKind.readBytes(body, ZoneKey.SIGNATURE_BYTES));
     } else if (kind == RecordKind.CLAIM) {
-      handleClaim(Claim.decode(body, session.node().network().getZoneMap().getZoneCount()));
+      handleClaim(body);
     } else if (kind == RecordKind.DIRECT) {
       direct.handleRecord(body.array(), body.position(), body.remaining());
     } else if (exchange != null) {
@@ -92,10 +93,17 @@ final class PhoneRound implements Round {
     ownClaim = session.node().policy().createClaim(session.link(), peerClass, enrolled);
     ByteBuffer record = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     ownClaim.encode(record);
+    record.put(1, getOwnRevision().encode(record.get(1)));
     records.add(record.array());
   }
 
-  private void handleClaim(Claim peerClaim) {
+  private Revision getOwnRevision() {
+    return isPeerTrusted() ? Revision.EXTENDED : Revision.BASE;
+  }
+
+  private void handleClaim(ByteBuffer body) {
+    Revision revision = getOwnRevision().negotiate(body.duplicate().get());
+    Claim peerClaim = Claim.decode(body, session.node().network().getZoneMap().getZoneCount());
     if (ownClaim == null || exchange != null || released) {
       throw new MalformedDataException("a claim must follow the signature, once in a round");
     }
@@ -105,7 +113,7 @@ final class PhoneRound implements Round {
             .policy()
             .createForwarding(session.rate().getMeasuredLink(), peerClass, ownClaim, peerClaim);
     offersAuthoredCopies = forwarding.disclosure().authoredCopies();
-    exchange = new PhoneExchange(session, number, peerRole, forwarding);
+    exchange = new PhoneExchange(session, number, peerRole, forwarding, revision);
   }
 
   @Override
