@@ -24,6 +24,8 @@ VALUE_BITS = 20
 LAST_PAGE = 0x80
 # A resident with no heading, no admission value and no relay affinity.
 STAY = bytes.fromhex("803f" + 3 * "000000")
+# The same from a node that reads the extended records.
+EXTENDED_STAY = b"\xc0" + STAY[1:]
 # Weight code 0 and no progress hint.
 ITEM_PREFIX = b"\0\xff"
 TIMEOUT_SECONDS = 30

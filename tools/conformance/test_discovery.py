@@ -6,7 +6,7 @@ import socket
 import subprocess
 import unittest
 
-from encounter import CLAIM, STAY, Encounter
+from encounter import CLAIM, EXTENDED_STAY, Encounter
 from fixtures import TIMEOUT_SECONDS, DaemonTestCase
 from link import MTU_BYTES, Link, create_beacon
 from network_file import AD_HOC_KEY
@@ -70,7 +70,7 @@ class DiscoveryTest(DaemonTestCase):
         self.assertNotEqual(beacon, first_beacon)
         self.assertNotEqual(source, first_source)
         link = Link(self.open_socket((CLIENT_HOSTS[0], 0)), AD_HOC_KEY, source)
-        self.assertEqual(Encounter(link).receive_record(CLAIM), STAY)
+        self.assertEqual(Encounter(link).receive_record(CLAIM), EXTENDED_STAY)
 
     def test_daemon_answers_a_beacon(self):
         self.receive_beacon()
@@ -78,4 +78,4 @@ class DiscoveryTest(DaemonTestCase):
         udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, True)
         udp_socket.sendto(create_beacon(AD_HOC_KEY), (BROADCAST_HOST, DISCOVERY_PORT))
         link = Link(udp_socket, AD_HOC_KEY)
-        self.assertEqual(Encounter(link).receive_record(CLAIM), STAY)
+        self.assertEqual(Encounter(link).receive_record(CLAIM), EXTENDED_STAY)

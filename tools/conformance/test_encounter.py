@@ -3,8 +3,8 @@
 import random
 from unittest import mock
 
-from encounter import ANSWER, CLAIM, DECLINED, HELLO, OFFER, PHONE, STAY, Encounter, get_coarse_time
-from encounter import decode_offer, encode_offer
+from encounter import ANSWER, CLAIM, DECLINED, EXTENDED_STAY, HELLO, OFFER, PHONE, Encounter
+from encounter import decode_offer, encode_offer, get_coarse_time
 from filters import encode_rice_page
 from fixtures import DaemonTestCase, create_envelopes
 from link import Link
@@ -32,7 +32,7 @@ class AdHocLinkTest(DaemonTestCase):
         hello = encounter.receive_record(HELLO)
         self.assertEqual(hello[:2], bytes([PHONE, 0]))
         self.assertAlmostEqual(decode_integer(hello[2:4]), get_coarse_time(), delta=1)
-        self.assertEqual(encounter.receive_record(CLAIM), STAY)
+        self.assertEqual(encounter.receive_record(CLAIM), EXTENDED_STAY)
 
     def test_handshake_of_an_earlier_version_gets_no_answer(self):
         with mock.patch.multiple("link", VERSION=b"\3", HANDSHAKE_TIMEOUT_SECONDS=2):

@@ -3,7 +3,7 @@
 import os
 
 from direct import OFFER, OFFER_ENTRY_COUNT
-from encounter import CLAIM, DIRECT, STAY, Encounter
+from encounter import CLAIM, DIRECT, EXTENDED_STAY, Encounter
 from fixtures import DaemonTestCase, create_envelopes, wait_until
 from link import Link, create_beacon
 from network_file import AD_HOC_KEY
@@ -29,7 +29,7 @@ class RadioTest(DaemonTestCase):
     def run_encounter(self, link):
         link.mtu_bytes = LINK_MTU_BYTES
         encounter = Encounter(link)
-        self.assertEqual(encounter.receive_record(CLAIM), STAY)
+        self.assertEqual(encounter.receive_record(CLAIM), EXTENDED_STAY)
         # The first direct slot is a length and an offer, without a summary.
         slot = encounter.receive_record(DIRECT)
         self.assertEqual((slot[2:3], len(slot)), (OFFER, 3 + 4 * OFFER_ENTRY_COUNT))
