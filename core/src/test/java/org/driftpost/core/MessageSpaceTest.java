@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
@@ -14,6 +15,7 @@ import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Contacts take more of the store than the quotas of the inbox and the outbox leave them. */
 class MessageSpaceTest {
@@ -74,6 +76,48 @@ class MessageSpaceTest {
   }
 
   @Test
+  void smallestStoreErasesReadMessagesForNewOnes() {
+    TestDevice phone = createSmallestPhone();
+
+    for (int round = 0; round < 15; round++) {
+      worker.send("phone", TEXT);
+      network.meet(phone, worker);
+      assertThat(phone.receiveTexts()).as("round %s", round).hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/AL2.md", withExceptions = RefusedException.class)
+  void smallestStoreErasesReadMessagesForASend() {
+    TestDevice phone = createSmallestPhone();
+    for (int round = 0; round < 15; round++) {
+      worker.send("phone", TEXT);
+      network.meet(phone, worker);
+      phone.receiveTexts();
+    }
+
+    phone.send("worker", "reply");
+  }
+
+  @Test
+  void smallestStoreWithUnreadMessagesShowsThatItIsFull() {
+    TestDevice phone = createSmallestPhone();
+    for (int i = 0; i < 15; i++) {
+      worker.send("phone", TEXT);
+    }
+    network.meet(phone, worker);
+
+    assertThat(phone.node.getMessenger().getInboxStatus().usedShare()).isGreaterThan(0.9);
+    int firstCount = phone.receiveTexts().size();
+    assertThat(firstCount).isBetween(1, 14);
+
+    network.clock.advanceSeconds(3600);
+    network.meet(phone, worker);
+
+    assertThat(phone.receiveTexts()).hasSize(15 - firstCount);
+  }
+
+  @Test
   void staffBeyondTheStoreIsRefusedAsAWhole() {
     List<StaffEntry> rows =
         IntStream.range(0, 2000)
@@ -86,6 +130,15 @@ class MessageSpaceTest {
 
     office.restart();
     assertThat(office.node.getMessenger().listContacts()).hasSize(1);
+  }
+
+  private TestDevice createSmallestPhone() {
+    TestDevice phone = network.addDevice(Role.PHONE, 0, 32_000, NodeListener.NONE);
+    network.connect(phone, "phone", worker, "worker");
+    for (int i = 0; i < 4; i++) {
+      phone.node.getMessenger().createInvitation("contact " + i);
+    }
+    return phone;
   }
 
   private void addContacts(double storeShare) {

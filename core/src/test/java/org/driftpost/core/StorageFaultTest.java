@@ -230,6 +230,34 @@ class StorageFaultTest {
   }
 
   @Test
+  void nodeStartsOnAFullDiskAfterTwoZoneChangesInOneSecond() throws IOException {
+    TestDevice phone = new TestNetwork(TestNetwork.createBuilder(3).build(), 1).addPhone(0);
+    phone.clock.advanceSeconds(60);
+    phone.setFix(1);
+    phone.restart();
+    MemoryStorage previous = phone.storage.copy();
+    phone.setFix(2);
+    // The second stay is committed, and the cache's state is that of the first.
+    for (String name : phone.storage.listFiles()) {
+      if (name.startsWith(SharedStorage.CACHE_PREFIX)) {
+        phone.storage.delete(name);
+      }
+    }
+    for (String name : previous.listFiles()) {
+      if (name.startsWith(SharedStorage.CACHE_PREFIX)) {
+        byte[] bytes = new byte[(int) previous.getSize(name)];
+        previous.read(name, 0, bytes, 0, bytes.length);
+        phone.storage.append(name, bytes, 0, bytes.length);
+      }
+    }
+    phone.storage.setLimitBytes(phone.storage.getTotalBytes());
+
+    phone.restartAfterProcessKill();
+
+    assertThat(phone.node.getStatus().currentZone()).isEqualTo(2);
+  }
+
+  @Test
   void emptyStorageIsAnErrorAndGetsNoIdentity() {
     MemoryStorage storage = new MemoryStorage();
     assertThatThrownBy(() -> open(storage)).isInstanceOf(StorageException.class);

@@ -143,6 +143,16 @@ final class MovementHistory {
     return visits.get(visits.size() - 1).startSeconds();
   }
 
+  /** Returns the second of arrival, below the number of earlier visits that share that second. */
+  long getVisitId() {
+    long arrivalSeconds = getArrivalSeconds();
+    long tieCount = 0;
+    for (int i = visits.size() - 2; i >= 0 && visits.get(i).startSeconds() == arrivalSeconds; i--) {
+      tieCount++;
+    }
+    return arrivalSeconds + (tieCount << 48);
+  }
+
   /** Returns the visits, oldest first. The caller must not change the list. */
   List<Visit> getVisits() {
     return visits;

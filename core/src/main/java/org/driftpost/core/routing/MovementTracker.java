@@ -269,7 +269,7 @@ public final class MovementTracker {
 
   /** Returns a number that differs for each entry into a zone. */
   public long getStayId() {
-    return history.getCurrentZone() == NO_ZONE ? 0 : history.getArrivalSeconds();
+    return history.getCurrentZone() == NO_ZONE ? 0 : history.getVisitId();
   }
 
   /** Returns the zone in which the node has lately spent its nights, or {@link #NO_ZONE}. */

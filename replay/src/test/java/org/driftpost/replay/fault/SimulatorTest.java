@@ -92,30 +92,6 @@ class SimulatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "RV1: after two stays that start in one second, a start needs disk space",
-      withExceptions = AssertionError.class)
-  void nodeStartsOnAFullDiskAfterTwoZoneChangesInOneSecond() throws InterruptedException {
-    seedsOfFixedBugsBreakNoPromise(5000000001628L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "RV2: a phone whose store of 32,000 bytes is full receives no message",
-      withExceptions = AssertionError.class)
-  void fullMinimalStoreReceivesAMessage() throws InterruptedException {
-    seedsOfFixedBugsBreakNoPromise(5000000001012L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "RV2: a phone whose store of 32,000 bytes is full receives no message",
-      withExceptions = AssertionError.class)
-  void fullMinimalStoreReceivesAMessageAfterARestore() throws InterruptedException {
-    seedsOfFixedBugsBreakNoPromise(5000000001139L);
-  }
-
-  @Test
   void fixedSeedsReachEveryFault() throws InterruptedException {
     Set<Statistic> unreached = EnumSet.complementOf(RARE_STATISTICS);
     for (Simulator.Kind kind : ALL_KINDS) {

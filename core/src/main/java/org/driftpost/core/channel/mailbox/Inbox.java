@@ -116,7 +116,7 @@ final class Inbox implements MessageHistory {
   boolean tryAdd(InboxEntry.Header header, int flags, byte[] text, @Nullable Alarm alarm) {
     ReceivedAlarm received = alarm == null ? null : new ReceivedAlarm(alarm, ReceivedAlarm.NONE);
     int bodyLength = new InboxEntry(header, 0, 0).encode(text, received).length;
-    store.messageSpace.restoreHeadroom(RecordStore.getRecordBytes(bodyLength));
+    store.messageSpace.prepareDelivery(RecordStore.getRecordBytes(bodyLength));
     boolean isInQuota = freeQuota(header, RecordStore.getRecordBytes(bodyLength));
     boolean isInReserve = !isInQuota && quota.hasReserve(header.deviceId(), flags);
     int freeBytes = alarm == null ? Dispatcher.ALARM_RESERVE_BYTES : 0;

@@ -12,6 +12,7 @@ import org.driftpost.core.channel.device.Device;
 import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.MessageSpace;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
@@ -40,7 +41,7 @@ public record Dispatcher(
           + RecordStore.getRecordBytes(Transmission.TYPICAL_BYTES);
 
   /** The space that ordinary messages leave free, so that a full store can still send an alarm. */
-  public static final int ALARM_RESERVE_BYTES = 4096;
+  public static final int ALARM_RESERVE_BYTES = MessageSpace.ALARM_RESERVE_BYTES;
 
   /** The place of an item's latest envelope. */
   public record Position(int space, int index, boolean hasLeft) {}

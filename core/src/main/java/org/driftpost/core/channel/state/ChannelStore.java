@@ -16,7 +16,7 @@ import org.driftpost.core.store.RecordType;
 /** The channel layer's access to the record store: it alone reserves space and commits. */
 public final class ChannelStore {
   /** The most by which one packet or timer can grow the stored state of a channel. */
-  private static final int CHANNEL_GROWTH_BYTES = 1536;
+  static final int CHANNEL_GROWTH_BYTES = 1536;
 
   /** More than one send, invitation or introduction stages. */
   private static final int MAX_CHANGE_BYTES = 32_000;

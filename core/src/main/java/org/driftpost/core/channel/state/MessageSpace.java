@@ -21,6 +21,9 @@ public final class MessageSpace {
    */
   private static final int MIN_HEADROOM_BYTES = 7200;
 
+  /** What a send leaves free for alarms, unless that is over an eighth of the store. */
+  public static final int ALARM_RESERVE_BYTES = 4096;
+
   /** No new contact may take this fraction of the store. */
   private static final int MESSAGE_FLOOR_DIVISOR = 8;
 
@@ -54,7 +57,18 @@ public final class MessageSpace {
     long limitBytes = records.getLiveLimitBytes();
     long stepBytes = limitBytes / HEADROOM_DIVISOR;
     long minBytes = Math.min(MIN_HEADROOM_BYTES, limitBytes / MESSAGE_FLOOR_DIVISOR);
-    long freeBytes = neededBytes + Math.max(stepBytes, minBytes);
+    return restoreFreeBytes(neededBytes + Math.max(stepBytes, minBytes));
+  }
+
+  /** As {@link #restoreHeadroom}, for a delivery. In a small store its reserve is the larger. */
+  public void prepareDelivery(int recordBytes) {
+    restoreHeadroom(recordBytes);
+    restoreFreeBytes(recordBytes + getReserveBytes());
+  }
+
+  private boolean restoreFreeBytes(long freeBytes) {
+    long limitBytes = records.getLiveLimitBytes();
+    long stepBytes = limitBytes / HEADROOM_DIVISOR;
     if (records.getLiveBytes() + freeBytes <= limitBytes) {
       return false;
     }
@@ -65,6 +79,12 @@ public final class MessageSpace {
     // A further step, so that scans are rare.
     return records.getLiveBytes() + freeBytes > limitBytes
         && freeHistories(limitBytes - freeBytes - stepBytes);
+  }
+
+  /** Returns what a delivery needs beside its record. */
+  private long getReserveBytes() {
+    return ChannelStore.CHANNEL_GROWTH_BYTES
+        + Math.min(ALARM_RESERVE_BYTES, records.getLiveLimitBytes() / MESSAGE_FLOOR_DIVISOR);
   }
 
   private boolean freeHistories(long targetBytes) {
@@ -78,7 +98,7 @@ public final class MessageSpace {
 
   /** Returns the bytes that new messages can take or free, but at most {@code maxBytes}. */
   public long countAvailableBytes(long maxBytes) {
-    long bytes = records.getLiveLimitBytes() - records.getLiveBytes();
+    long bytes = records.getLiveLimitBytes() - records.getLiveBytes() - getReserveBytes();
     if (bytes < maxBytes) {
       bytes += Math.max(0, records.getEnvelopeBytes() - ownEnvelopeBytes.getAsLong());
     }
