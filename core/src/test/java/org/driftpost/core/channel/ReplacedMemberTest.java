@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the replacement of a member's device does to another member's contacts. */
 class ReplacedMemberTest extends GroupFixture {
@@ -296,7 +295,6 @@ class ReplacedMemberTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/CH11.md", withExceptions = AssertionError.class)
   void cancelledPrivateMessageBlocksNoDirectTeamMessage() {
     connect(ben, "ben", cai, "cai");
     createGroup(false, "ben", "cai");

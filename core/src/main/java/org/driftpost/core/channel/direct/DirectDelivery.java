@@ -210,7 +210,9 @@ public record DirectDelivery(
     return filled.packet();
   }
 
-  /** Returns the packets that were applied before the first that is malformed or deferred. */
+  /**
+   * Returns the packets that were applied before the first malformed one. It skips deferred ones.
+   */
   List<Packet> applyItems(ReceiveWindow current, ByteBuffer input) {
     List<Packet> applied = new ArrayList<>();
     while (input.remaining() > DirectRecords.ITEM_PREFIX_BYTES && current.isLive()) {
@@ -228,7 +230,7 @@ public record DirectDelivery(
       current.chain.getChannel().getZones().handlePeerClock(packet.sealedSeconds());
       Outcome outcome = receiver.applyPacket(current, DirectRecords.NO_INDEX, packet);
       if (outcome == Outcome.DEFERRED) {
-        break;
+        continue;
       }
       applied.add(packet);
       ReceiveWindow window = retireEnvelope(current, space, index);
