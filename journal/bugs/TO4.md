@@ -8,6 +8,6 @@
 
 **Fix.** The Retire of a replaced device has a time, and is never waived.
 
-**Cost.** 4 bytes. A phone that is found again and enrolled at the second office stays held until the colleague declines the report. An office with 0.5.0 states no time, and neither does one that first tells a colleague after both the replacement and the departure, if the worker has had no next phone.
+**Cost.** 4 bytes. A phone that is found again and enrolled at the second office stays held until the colleague declines the report. An office with 0.5.0 states no time; see [TU4](TU4.md).
 
 **Test.** `OfficeTransferTest.otherOfficeDoesNotWaiveAReplacementThatADepartureFollows`.

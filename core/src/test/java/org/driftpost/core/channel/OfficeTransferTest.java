@@ -2,11 +2,18 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.StaffEntry;
+import org.driftpost.core.channel.fact.Fact;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Asha and Bina start as teammates at North, and get rows at South. */
 class OfficeTransferTest extends OfficeFixture {
@@ -199,20 +206,37 @@ class OfficeTransferTest extends OfficeFixture {
     assertThat(describeInbox(chet)).isEmpty();
   }
 
-  @Test
-  void otherOfficeDoesNotWaiveAReplacementThatADepartureFollows() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherOfficeDoesNotWaiveAReplacementThatADepartureFollows(boolean precedesUpgrade) {
     TestEndpoint chet = hire("Chet", "", "asha");
     settle();
     addAtSouth(asha, "Asha", "Blue");
     addAtSouth(chet, "Chet", "Blue");
 
     north.getMessenger().replaceContact("Chet");
+    if (precedesUpgrade) {
+      removeRetireTimes(north);
+    }
     settle();
     asha.send("Chet", "text");
     removeRow(north, "chet");
     settle();
 
     assertThat(describeInbox(chet)).isEmpty();
+  }
+
+  @Test
+  void otherOfficeDoesNotWaiveAReplacementThatIsFirstReportedAfterTheDeparture() {
+    addAtSouth(bina, "Bina", "Green");
+    south.getMessenger().replaceContact("Bina");
+    removeRow(south, "bina");
+    addAtSouth(asha, "Asha", "Blue");
+
+    sendToAll(asha, "text");
+    settle();
+
+    assertThat(describeInbox(bina)).isEmpty();
   }
 
   @Test
@@ -232,6 +256,31 @@ class OfficeTransferTest extends OfficeFixture {
     scanCard(chet, north, "chet");
     settle();
     assertThat(bina.getContact("Chet").problem()).isNull();
+  }
+
+  /** Rewrites each stored unsigned Retire as release 0.5.0 has issued it, and restarts. */
+  private static void removeRetireTimes(TestEndpoint office) {
+    office.runDueTasks();
+    for (int recordId : office.store.listIds(RecordType.FACT)) {
+      byte[] body = new byte[office.store.getLength(recordId)];
+      office.store.read(recordId, body, 0);
+      Fact fact = Fact.decodeStored(ByteBuffer.wrap(body, 1, body.length - 1));
+      if (fact.isRetire() && !fact.isSigned()) {
+        byte[] content = fact.encode();
+        office.store.replace(
+            recordId,
+            Fields.encode(
+                output -> {
+                  output.put(body[0]).putLong(fact.getLog().issuerId());
+                  Fields.putVariable(
+                      output, Arrays.copyOf(content, content.length - Integer.BYTES));
+                  // No signature follows, and the fact is local.
+                  output.put((byte) 0).put((byte) 1);
+                }));
+      }
+    }
+    office.store.commit();
+    office.restart();
   }
 
   private void moveToSeparateTeams() {
