@@ -14,6 +14,6 @@ At a departure the contact moved to any office with an active Bind, also a stale
 **Second fix.** An office told only those whom it had connected, so former teammates in different teams of the second office learned nothing. A phone now reports the colleagues of its other offices. The office stores the report, and issues facts only once a device of the pair is retired.
 Telling the whole staff would cost 40,000 notices for each replacement. Introducing each reported pair at once needs no record, but costs two facts a pair, and misses a phone that is stolen before its own report has arrived.
 
-**Its cost.** One notice for each 28 colleagues, also to an office that has removed the worker. The office learns who knew whom at another. A modified phone that knows a colleague's device ID can get itself introduced at the next replacement. An office with 0.5.0 discards the report. Two workers who share no office are still not told.
+**Its cost.** One notice for each 28 colleagues, also to an office that has removed the worker. The office learns who knew whom at another. A modified phone that knows a colleague's device ID can get itself introduced at the next replacement. An office with 0.5.0 discards the report, and [gets it again](TT10.md) after its upgrade. Two workers who share no office are still not told.
 
 **Test.** `OfficeTransferTest`, of which 4 of 6 failed, and `TwoOfficeConvergenceTest`, of which 12 of 60 histories failed.

@@ -10,6 +10,6 @@
 
 **Failed attempt.** Reporting a contact without keys found none: an unanswered handshake has keys.
 
-**Cost.** A stuck contact recovers once the office, and then the phone that has the contact, are upgraded.
+**Cost.** A stuck contact recovers once the office and the phone that has the contact are upgraded.
 
 **Test.** The tester's script, and one that upgrades a stuck pair of 0.5.0's daemons. There is no unit test, because this release cannot issue such a Remove.

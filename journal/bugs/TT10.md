@@ -1,11 +1,21 @@
-# TT10: a replica that ran 0.5.0 at the time of a block has nothing to return after its upgrade
+# TT10, TU3: a notice that 0.5.0 had discarded was not repeated after the upgrade
 
-**Found by.** The tester of stolen devices, restores and wrong dates.
+**Found by.** The tester of stolen devices, restores and wrong dates (TT10), and the tester of upgrades (TU3).
 
-**Symptom.** A restore loses the block, as in 0.5.0 ([K59](K59.md)), although the replica has run 0.6.0 for days.
+**Symptom.** A restore lost a block, as in 0.5.0 ([K59](K59.md)), although the replica had run 0.6.0 for days (TT10). A team's freeze had the same gap.
+An office that was upgraded after its phones never got their reports, so [HI6](HI6.md) and the repair of [TO2](TO2.md) had no effect (TU3).
 
-**Cause.** 0.5.0 acknowledges an unknown notice, and a notice is repeated only to a new incarnation. By the code, a team's freeze has the same gap.
+**Cause.** 0.5.0 acknowledges an unknown notice, and a notice was repeated only to a new incarnation. No packet states its sender's release.
 
-**Open.** No packet states its sender's release. Two fixes were considered, and neither was built. An upgraded node could ask all its contacts, which costs a notice for each contact in the network. Or a recipient could confirm by a notice of its own, and the sender repeat until then, which costs traffic for as long as a peer runs 0.5.0. The owner's next decision sends the latest page, of up to 12 decisions, again.
+**Fix.** A recipient that has applied such a notice also acknowledges the complement of its short ID. A notice with only the ordinary acknowledgment, or a vaccine, is due again at the first daily task that is a day later.
 
-**Test.** `OpenRestoreBugTest.blockReturnsFromAReplicaThatWasUpgradedAfterIt` is expected to fail.
+| Option | Why not |
+|---|---|
+| An upgraded node asks all its contacts | A notice and a receipt for each contact in the network, of which few have anything to repeat |
+| A packet option that states the release | An office may write nothing to a phone for weeks |
+| A confirmation as a notice of its own | It needs a record at the recipient, and a further envelope with its receipt |
+| Ignore the ordinary acknowledgment | Every direct exchange and every timeout would repeat the notice |
+
+**Cost.** 4 bytes in a receipt. While the recipient runs 0.5.0, each such notice is repeated one to two days after its acknowledgment. The recipient has it that long after its upgrade, plus the delivery.
+
+**Test.** `LateUpgradeTest`, of which two tests fail without the fix. The third shows that a confirmed notice is not repeated.

@@ -245,6 +245,7 @@ public final class Endpoint {
             devices,
             invitations,
             connections,
+            receipts,
             zones,
             carrier,
             network);

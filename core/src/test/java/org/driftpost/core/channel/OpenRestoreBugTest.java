@@ -3,9 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -71,46 +69,6 @@ class OpenRestoreBugTest extends GroupFixture {
     assertThat(ben.receiveTexts()).containsExactly("hello");
     assertThat(cai.receiveTexts()).containsExactly("hello");
     assertThat(dawa.receiveTexts()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "TT10: release 0.5.0 acknowledges a page that it discards, and nothing repeats it",
-      withExceptions = AssertionError.class)
-  void blockReturnsFromAReplicaThatWasUpgradedAfterIt() {
-    TestEndpoint cai = addContact("cai");
-    exchangeAll(RECEIPT_HOURS);
-    MemoryStorage backup = alice.storage.copy();
-    alice.getMessenger().removeContact("ben");
-    acknowledgeWithoutDelivery(cai);
-    exchangeAll(5 * 24);
-
-    restore(alice, backup);
-    exchangeAll(RECEIPT_HOURS);
-
-    assertThat(alice.getMessenger().listBlockedContacts()).hasSize(1);
-  }
-
-  /** Acknowledges alice's pending packets, as release 0.5.0 does with an unknown notice. */
-  private void acknowledgeWithoutDelivery(TestEndpoint recipient) {
-    clock.advanceSeconds(HOUR_SECONDS);
-    IntStream.Builder shortIds = IntStream.builder();
-    for (byte[] envelope : listEnvelopesFor(recipient, alice.takeEnvelopes())) {
-      rewritePacket(
-          recipient,
-          envelope,
-          packet -> {
-            shortIds.add((int) packet.getId());
-            return packet;
-          });
-    }
-    int[] acknowledgedIds = shortIds.build().toArray();
-    recipient.send("alice", "with the acknowledgments");
-    for (byte[] envelope : listEnvelopesFor(alice, recipient.takeEnvelopes())) {
-      inFlight.add(
-          rewritePacket(
-              alice, envelope, packet -> packet.withAnswers(acknowledgedIds, Packet.NO_IDS)));
-    }
   }
 
   @Test

@@ -31,6 +31,7 @@ record ContactReconciler(
     LostContacts lostContacts,
     OfficeFollower follower,
     ColleagueReports colleagueReports,
+    StateNotices stateNotices,
     StaffReconciler staff,
     ChangedMembers changedMembers,
     DueNoticeCache dueNotices)
@@ -119,6 +120,11 @@ record ContactReconciler(
         changes.markGroup(group.id);
       }
     }
+  }
+
+  @Override
+  public void runDailyTasks() {
+    stateNotices.repeatUnconfirmed();
   }
 
   @Override
