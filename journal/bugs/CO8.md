@@ -1,9 +1,13 @@
-# CO8: a workers' own team keeps a found phone held after its creator's replacement (open)
+# CO8: a workers' own team kept a found phone held after its creator's replacement
 
-**Found by.** The tester of the core, in random histories within one process. It was not shown on real nodes.
+**Found by.** The tester of the core, in random histories within one process.
 
 **Symptom.** After the phone of the team's creator was replaced, a colleague's found phone stayed at `replacement_reported`.
 
-**Cause.** Not diagnosed.
+**Cause.** The creator had passed the office's report on as a Suspend. Only its issuer can undo that, and the creator's phone was retired before the other was found.
 
-**Open.** `contact decline NAME` ends the hold. No test shows it.
+**Fix.** A retired creator's report is waived once one of the owner's offices, which had retired the same device, binds it again. That Bind must arrive after the report, which may otherwise be about a later theft.
+
+**What remains.** A member who has no office in common with that colleague, or gets the report only after the Bind, still runs `contact decline NAME`.
+
+**Test.** `OfficeTransferTest.foundPhoneIsNotHeldByTheTeamOfAReplacedCreator`.

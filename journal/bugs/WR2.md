@@ -1,9 +1,19 @@
-# WR2: a teammate stays `connecting` after two replacements and several transfers (open)
+# WR2: a teammate stayed `connecting` after two replacements and several transfers
 
-**Found by.** `TwoOfficeConvergenceTest`, in 1 of 150 new histories (seed 7082). It also fails without the reports of [HI6](HI6.md).
+**Found by.** `TwoOfficeConvergenceTest`, in 1 of 150 new histories (seed 7082).
 
-**Symptom.** A worker's third phone and a teammate are in one team. The new phone shows the teammate as `connecting` two days later, and lacks their messages. The teammate sees no problem.
+**Symptom.** A worker's third phone showed a teammate as `connecting` two days later, and lacked their messages. The first description said that the teammate saw no problem; it had `replacement_offered`.
 
-**Cause.** Unknown. The teammate has left the office that made the replacements between them, so its contact may still have the second phone.
+**Cause.** South replaced phone A by B, and removed the teammate before it could report B's end. North knew only A, and bound C. An office's offer was followed only if that office had introduced the contact's present device, so whichever of B and C came second stayed a question.
 
-**Test.** `TwoOfficeConvergenceTest.teammateReachesAPhoneAfterTwoReplacementsAndTransfers` is expected to fail.
+**Fix.** If two offices have each replaced a former device and nothing holds the present one, the device whose first Bind is later wins. The other becomes a former device, so both orders of arrival give one state.
+
+| Attempt | Result |
+|---|---|
+| Only follow a later offer | A third teammate had C first, and stayed held by the offer of B |
+| Ignore the earlier offer | By the code, B would then get a second contact of its own |
+| Compare the offered Bind itself | A regrouping binds an old phone again |
+
+**Cost.** It compares two offices' clocks. A worker with one phone at each office has one contact, on the later phone.
+
+**Test.** `TwoOfficeConvergenceTest.teammateReachesAPhoneAfterTwoReplacementsAndTransfers`.

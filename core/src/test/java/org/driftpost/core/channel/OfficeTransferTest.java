@@ -258,6 +258,29 @@ class OfficeTransferTest extends OfficeFixture {
     assertThat(bina.getContact("Chet").problem()).isNull();
   }
 
+  @Test
+  void foundPhoneIsNotHeldByTheTeamOfAReplacedCreator() {
+    TestEndpoint chet = hire("Chet", "Red", "");
+    settle();
+    asha.getMessenger().createGroup("group", List.of("Bina", "Chet"), false);
+    settle();
+    List.of(bina, chet).forEach(GroupFixture::acceptGroup);
+    settle();
+    north.getMessenger().replaceContact("Chet");
+    settle();
+    north.getMessenger().replaceContact("Asha");
+    scanCard(createPhone(), north, "asha");
+    settle();
+
+    scanCard(chet, north, "chet");
+    settle();
+    bina.send("Chet", "text");
+    settle();
+
+    assertThat(bina.getContact("Chet").problem()).isNull();
+    assertThat(describeInbox(chet)).containsExactly("Bina: text");
+  }
+
   /** Rewrites each stored unsigned Retire as release 0.5.0 has issued it, and restarts. */
   private static void removeRetireTimes(TestEndpoint office) {
     office.runDueTasks();

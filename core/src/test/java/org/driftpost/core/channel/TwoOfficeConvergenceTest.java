@@ -16,7 +16,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories in which workers have a row at either office, at both or at none. Each office
@@ -65,9 +64,6 @@ class TwoOfficeConvergenceTest extends OfficeFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "WR2: a phone that was replaced twice stays unconnected to a teammate",
-      withExceptions = AssertionError.class)
   void teammateReachesAPhoneAfterTwoReplacementsAndTransfers() {
     teammatesAreReachableAndRetiredPhonesReadNothing(7082);
   }

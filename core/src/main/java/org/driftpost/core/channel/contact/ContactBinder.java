@@ -308,6 +308,14 @@ record ContactBinder(
     contact.introducerId = issuer == null ? 0 : issuer.id;
   }
 
+  /** Records an offered device as replaced, as if it had been accepted before the present one. */
+  void skipDevice(ContactRecord contact, long deviceId) {
+    List<Fact> offers = rules.listSuccessors(contact);
+    offers.removeIf(bind -> bind.getDeviceId() != deviceId);
+    contact.dismiss(offers);
+    addFormerDevice(contact, deviceId);
+  }
+
   /** An office repeats its own replacements after a restore. */
   private void appendDecisions(ContactRecord contact, long nextDeviceId, @Nullable Fact origin) {
     if (contact.deviceId != 0 && (origin == null || !rules.isOffice(origin.getLog().issuerId()))) {

@@ -16,7 +16,8 @@ import org.driftpost.core.time.NodeClock;
 /**
  * Waives a colleague's departure from one office while another office has that device on its staff.
  * An office sends nothing to a worker that it has removed, so its Bind facts may be stale here.
- * Only its answer to a notice after the departure proves that this node would learn of a change.
+ * Only its answer to a notice after the departure proves that this node would learn of a change. It
+ * also waives a report that the return of the device to an office has outdated.
  */
 record DepartureWaivers(
     ChannelStore store,
@@ -33,10 +34,7 @@ record DepartureWaivers(
     for (long deviceId : rules.facts().listRelatedDevices(contact.deviceId)) {
       for (Fact retire : rules.facts().listRetirements(deviceId)) {
         Long waiverId = Binding.getWaiverId(retire);
-        // A Retire with a time reports a replaced device, which a later departure does not clear.
-        if (retire.getEndSeconds() != 0
-            || !rules.isDeparture(retire)
-            || !isOnOtherStaff(contact, retire)) {
+        if (!isTransfer(contact, retire) && !isOutdatedReport(retire)) {
           dismissedIds.remove(waiverId);
         } else if (!dismissedIds.contains(waiverId)) {
           dismissedIds.add(waiverId);
@@ -49,6 +47,37 @@ record DepartureWaivers(
       contact.dismissedFactIds.addAll(dismissedIds);
       rules.contacts().save(contact);
     }
+  }
+
+  /** A Retire with a time reports a replaced device, which a later departure does not clear. */
+  private boolean isTransfer(ContactRecord contact, Fact retire) {
+    return retire.getEndSeconds() == 0
+        && rules.isDeparture(retire)
+        && isOnOtherStaff(contact, retire);
+  }
+
+  /**
+   * Returns whether an office has taken the device back since {@code retire} arrived from a
+   * workers' own team, whose creator is retired and so can never undo it.
+   */
+  private boolean isOutdatedReport(Fact retire) {
+    long issuerId = retire.getLog().issuerId();
+    long deviceId = retire.getDeviceId();
+    if (!retire.isSigned() || rules.claimsOfficeRole(issuerId) || !rules.isRetired(issuerId)) {
+      return false;
+    }
+    for (Member member : rules.facts().listMembers(deviceId)) {
+      Fact bind = member.findBind();
+      if (bind != null
+          && member.isActiveOn(deviceId)
+          && rules.isOffice(member.getLog().issuerId())
+          && facts.getArrivalSeconds(bind) >= facts.getArrivalSeconds(retire)
+          && member.getFacts().stream()
+              .anyMatch(fact -> fact.isRetire() && fact.getDeviceId() == deviceId)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isOnOtherStaff(ContactRecord contact, Fact departure) {

@@ -49,7 +49,7 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
             && (contact.origin.getLog().issuerId() == issuerId || isOffice(issuerId)));
   }
 
-  private boolean claimsOfficeRole(long deviceId) {
+  boolean claimsOfficeRole(long deviceId) {
     return offices.isListed(deviceId) || hasAcceptedCard(deviceId);
   }
 

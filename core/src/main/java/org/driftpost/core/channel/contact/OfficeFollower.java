@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
@@ -23,7 +24,12 @@ record OfficeFollower(
     }
     waivers.reconcileContact(contact);
     Fact offer = findOfficeOffer(contact);
-    if (offer != null && isSameWorker(contact, origin, offer)) {
+    boolean isConcurrent = offer != null && isConcurrentReplacement(contact, origin, offer);
+    if (offer != null && isConcurrent && getFirstBindSeconds(offer) < getFirstBindSeconds(origin)) {
+      store.requireSpace(0);
+      commands.binder().skipDevice(contact, offer.getDeviceId());
+      contacts.save(contact);
+    } else if (offer != null && (isConcurrent || isSameWorker(contact, origin, offer))) {
       commands.acceptIfConnectable(contact, offer);
       removeNameSuffix(contact, offer.getProfile().name());
     } else if (rules.offices().isRevoked(origin.getLog().issuerId())) {
@@ -37,13 +43,37 @@ record OfficeFollower(
    */
   private boolean isSameWorker(ContactRecord contact, Fact origin, Fact offer) {
     long officeId = offer.getLog().issuerId();
-    return origin.getLog().issuerId() == officeId
-        || rules.facts().listMembers(contact.deviceId).stream()
-            .anyMatch(
-                member ->
-                    member.getLog().issuerId() == officeId
-                        && (member.findFirstBind(contact.deviceId) != null
-                            || groups.find(member.getLog()) != null));
+    return origin.getLog().issuerId() == officeId || hasIntroduced(officeId, contact.deviceId);
+  }
+
+  /**
+   * Returns whether two offices have each replaced a former device of the contact, and neither
+   * names the other's result. An office tells a removed worker nothing, so the later device counts.
+   */
+  private boolean isConcurrentReplacement(ContactRecord contact, Fact origin, Fact offer) {
+    long officeId = offer.getLog().issuerId();
+    return rules.isOffice(origin.getLog().issuerId())
+        && !isSameWorker(contact, origin, offer)
+        && rules.listHolds(contact).isEmpty()
+        && contact.formerDeviceIds.stream().anyMatch(id -> hasIntroduced(officeId, id));
+  }
+
+  /** A regrouping binds a device again, and must not make it the later one. */
+  private long getFirstBindSeconds(Fact bind) {
+    return rules.facts().listSubjects(bind.getLog().issuerId(), List.of(bind.getSubject())).stream()
+        .map(member -> member.findFirstBind(bind.getDeviceId()))
+        .filter(Objects::nonNull)
+        .mapToLong(first -> first.getProfile().seconds())
+        .reduce(bind.getProfile().seconds(), Math::min);
+  }
+
+  private boolean hasIntroduced(long officeId, long deviceId) {
+    return rules.facts().listMembers(deviceId).stream()
+        .anyMatch(
+            member ->
+                member.getLog().issuerId() == officeId
+                    && (member.findFirstBind(deviceId) != null
+                        || groups.find(member.getLog()) != null));
   }
 
   /** Returns the contacts whose waivers can depend on the answers of {@code officeId}. */
