@@ -3,7 +3,7 @@
 import collections
 import time
 
-from filters import decode_rice_page, encode_rice_page
+from filters import decode_rice_list, decode_rice_page, encode_rice_list, encode_rice_page
 from primitives import Reader, compute_prf, compute_sha256, decode_integer, encode_integer
 
 HELLO, CLAIM, PAGE, REQUEST, REPLY, BATCH, ACKNOWLEDGMENT, CONFIRMATION, DIRECT = range(1, 10)
@@ -11,6 +11,8 @@ OFFER, ANSWER, COPIES, VACCINES, END = range(10, 15)
 OFFER_VALUE_BITS = 26
 DECLINED = 23
 SIGNATURE = 32
+COMPACT_OFFER, COMPACT_ANSWER = 35, 36
+COMPACT_VALUE_BITS = 24
 TRANSFER = 64
 # The first byte of a phone's hello.
 PHONE = 0x40
@@ -72,6 +74,21 @@ def decode_offer(body):
     return decode_rice_page(body[2 : 2 + decode_integer(body[:2])], OFFER_VALUE_BITS)
 
 
+def encode_compact_offer(values, share):
+    page = encode_rice_page(values, COMPACT_VALUE_BITS)
+    indexes = encode_rice_list([0] * len(values), 0)
+    return encode_integer(len(page), 2) + page + bytes([0, share]) + indexes
+
+
+def decode_compact_offer(body):
+    """Returns each value and its share, in ascending order."""
+    reader = Reader(body)
+    values = decode_rice_page(reader.read_bytes(reader.read_integer(2)), COMPACT_VALUE_BITS)
+    table = reader.read_bytes(reader.read_integer() + 1)
+    shares = [table[index] for index in decode_rice_list(reader.remaining)]
+    return list(zip(values, shares, strict=True))
+
+
 class Encounter:
     """Follows the peer's rounds, announces and serves `held`, and wants every offer and batch."""
 
@@ -126,6 +143,9 @@ class Encounter:
             self._answer_request(Reader(body))
         elif kind == OFFER:
             self.send_record(ANSWER, bytes(-(-len(decode_offer(body)) // 4)))
+        elif kind == COMPACT_OFFER:
+            numbers = [0] * len(decode_compact_offer(body))
+            self.send_record(COMPACT_ANSWER, encode_rice_list(numbers, 0))
         elif kind == COPIES:
             reader = Reader(body)
             while reader.remaining:

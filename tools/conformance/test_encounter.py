@@ -4,8 +4,9 @@ import random
 from unittest import mock
 
 from encounter import ANSWER, CLAIM, DECLINED, EXTENDED_STAY, HELLO, OFFER, PHONE, Encounter
-from encounter import decode_offer, encode_offer, get_coarse_time
-from filters import encode_rice_page
+from encounter import COMPACT_ANSWER, COMPACT_OFFER, COMPACT_VALUE_BITS, decode_compact_offer
+from encounter import decode_offer, encode_compact_offer, encode_offer, get_coarse_time
+from filters import decode_rice_list, encode_rice_list, encode_rice_page
 from fixtures import DaemonTestCase, create_envelopes
 from link import Link
 from network_file import AD_HOC_KEY
@@ -65,6 +66,7 @@ class ZonedPhoneTest(DaemonTestCase):
 
     def test_rice_example_is_as_specified(self):
         self.assertEqual(encode_rice_page([5, 3000], 12).hex(" "), "02 58 00 67 07")
+        self.assertEqual(encode_rice_list([0, 5, 2], 1).hex(" "), "01 03 88 05")
 
     def test_stored_envelopes_are_announced_and_served(self):
         envelopes = self.store_envelopes(create_envelopes(40, self.zone))
@@ -88,6 +90,23 @@ class ZonedPhoneTest(DaemonTestCase):
         self.assertEqual(encounter.receive_record(ANSWER), bytes([expected_answer]))
         _, first_taken = encounter.run_until(lambda: encounter.taken)[0]
         self.assertIn(encounter.compute_offer_value(first_taken, is_own=False), offer)
+
+    def test_compact_offers_are_read_in_both_directions(self):
+        held = self.store_envelopes(create_envelopes(300, self.zone))
+        [missing] = create_envelopes(1, self.zone)
+        encounter = self.start_encounter(claim=EXTENDED_STAY)
+
+        def compute_values(envelopes, is_own):
+            values = (encounter.compute_offer_value(each, is_own) for each in envelopes)
+            return [value % (1 << COMPACT_VALUE_BITS) for value in values]
+
+        entries = decode_compact_offer(encounter.receive_record(COMPACT_OFFER))
+        self.assertTrue(all(share % 2 == 0 for _, share in entries))
+        self.assertTrue({value for value, _ in entries} & set(compute_values(held, is_own=False)))
+        values = compute_values([missing, *held[:3]], is_own=True)
+        encounter.send_record(COMPACT_OFFER, encode_compact_offer(values, 40))
+        answer = decode_rice_list(encounter.receive_record(COMPACT_ANSWER))
+        self.assertEqual(answer, [3 * sorted(values).index(values[0])])
 
     def test_inadmissible_items_are_declined(self):
         valid = create_envelopes(2, self.zone)

@@ -55,7 +55,6 @@ public final class CopyIndex {
   private static final int LOCATION_MASK = (1 << LOCATION_BITS) - 1;
 
   private static final int MAX_SHARED_PREFIX_COUNT = 4;
-  private static final int LOGGED_REMOVAL_COUNT = 256;
 
   /** Above what a relay's stream gives a copy, so few copies of a large store are this heavy. */
   private static final int HEAVY_WEIGHT_CODE = Weight.encode(0.6f);
@@ -81,10 +80,8 @@ public final class CopyIndex {
 
   private final Set<Long> urgentAddresses = new LinkedHashSet<>();
 
-  /** A ring of the slots that the latest removals have freed. */
-  private final int[] removedSlots = new int[LOGGED_REMOVAL_COUNT];
+  private final RemovalLog removals = new RemovalLog();
 
-  private int removalCount;
   private int size;
   private long urgentBytes;
 
@@ -371,7 +368,7 @@ public final class CopyIndex {
 
   /** Returns the number of removals, modulo 2^32. */
   int getRemovalCount() {
-    return removalCount;
+    return removals.getCount();
   }
 
   /**
@@ -379,22 +376,7 @@ public final class CopyIndex {
    * {@code oldRemovalCount}, or null if that was too many removals ago.
    */
   @Nullable IntArrayList listChangedSlots(int oldSize, int oldRemovalCount) {
-    int removedCount = removalCount - oldRemovalCount;
-    if (removedCount < 0 || removedCount > LOGGED_REMOVAL_COUNT) {
-      return null;
-    }
-    int minSize = Math.max(0, oldSize - removedCount);
-    IntArrayList slots = new IntArrayList(removedCount + size - minSize);
-    for (int i = 0; i < removedCount; i++) {
-      int slot = removedSlots[(oldRemovalCount + i) & (LOGGED_REMOVAL_COUNT - 1)];
-      if (slot < minSize) {
-        slots.add(slot);
-      }
-    }
-    for (int slot = minSize; slot < size; slot++) {
-      slots.add(slot);
-    }
-    return slots;
+    return removals.listChangedSlots(oldSize, oldRemovalCount, size);
   }
 
   int getFlags(int slot) {
@@ -469,7 +451,7 @@ public final class CopyIndex {
   }
 
   void remove(int slot) {
-    removedSlots[removalCount++ & (LOGGED_REMOVAL_COUNT - 1)] = slot;
+    removals.add(slot);
     chargeBytes(slot, -1);
     int last = --size;
     if (table != null) {
@@ -487,7 +469,7 @@ public final class CopyIndex {
   }
 
   void clear() {
-    removalCount += LOGGED_REMOVAL_COUNT + 1;
+    removals.invalidate();
     size = 0;
     cacheBytes = 0;
     countedBytes = 0;
@@ -528,6 +510,7 @@ public final class CopyIndex {
   private void resize(int slotCount) {
     entries.resize(slotCount);
     int capacity = entries.getCapacity();
+    removals.resize(capacity);
     // The bits grow by copying, so they take larger steps than the pages.
     int bitCount = recentSlots.words.length * Long.SIZE;
     if (bitCount < capacity || bitCount > capacity + capacity / 2) {

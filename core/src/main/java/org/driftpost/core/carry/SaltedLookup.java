@@ -23,6 +23,9 @@ public final class SaltedLookup {
    */
   public static final int VALUE_BITS = 26;
 
+  /** The least width of a search. One value in 170 then falsely matches 100,000 entries. */
+  public static final int MIN_VALUE_BITS = 24;
+
   private static final int MAX_TABLE_COUNT = 4;
 
   /** The least recently used comes first. */
@@ -85,32 +88,11 @@ public final class SaltedLookup {
     rebuildTable(borrowTable(), handler);
   }
 
-  public Matches findMatches(int[] values) {
+  /** Finds {@code values}, which are the low {@code valueBits} bits of hashes. */
+  public Matches findMatches(int[] values, int valueBits) {
     Matches matches = new Matches(indexes, values.length);
-    if (values.length == 0) {
-      return matches;
-    }
-    // The table has only some bits of each value, and keeps the entries of removed copies.
-    IntArrayList candidates = updateTable().findCandidates(values);
-    long[] hashes = new long[candidates.size() / 2];
-    for (int i = 0; i < hashes.length; i++) {
-      int key = candidates.buffer[2 * i + 1];
-      CopyIndex index = indexes.get(SaltedTable.getIndexNumber(key));
-      int slot = SaltedTable.getSlot(key);
-      if (slot < index.getSize()) {
-        hashes[i] = index.getAddress(slot);
-        index.prefetchAttributes(slot);
-      }
-    }
-    salt.apply(hashes, 0, hashes.length, hashes, 0);
-    for (int i = 0; i < hashes.length; i++) {
-      int position = candidates.buffer[2 * i];
-      int key = candidates.buffer[2 * i + 1];
-      int indexNumber = SaltedTable.getIndexNumber(key);
-      int slot = SaltedTable.getSlot(key);
-      if (toValue(hashes[i]) == values[position] && slot < hashedSizes[indexNumber]) {
-        matches.slots[indexNumber][position] = Math.max(slot, matches.slots[indexNumber][position]);
-      }
+    if (values.length > 0) {
+      updateTable().findSlots(indexes, salt, values, valueBits, matches.slots);
     }
     return matches;
   }

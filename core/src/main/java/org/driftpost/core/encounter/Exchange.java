@@ -438,7 +438,11 @@ final class Exchange implements Link.Handler {
       case RecordKind.REQUEST, RecordKind.BLOCK_REQUEST -> Counter.REQUEST_BYTES;
       case RecordKind.REPLY -> Counter.REPLY_BYTES;
       case RecordKind.DIRECT -> Counter.DIRECT_BYTES;
-      case RecordKind.OFFER, RecordKind.OFFER_ANSWER -> Counter.OFFER_BYTES;
+      case RecordKind.OFFER,
+          RecordKind.OFFER_ANSWER,
+          RecordKind.COMPACT_OFFER,
+          RecordKind.COMPACT_ANSWER ->
+          Counter.OFFER_BYTES;
       case RecordKind.BATCH -> Counter.SPRAY_BYTES;
       case RecordKind.COPIES, RecordKind.REPORT -> Counter.TRANSIT_BYTES;
       case RecordKind.VACCINES -> Counter.VACCINE_BYTES;

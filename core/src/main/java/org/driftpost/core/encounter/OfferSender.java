@@ -8,11 +8,14 @@ import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Share;
+import org.driftpost.core.carry.SlotSet;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordBuilder;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.MalformedDataException;
@@ -28,6 +31,24 @@ final class OfferSender {
 
   private static final int MEAN_COPY_BYTES = 150;
 
+  /**
+   * The entry of a candidate that is not offered, because the peer has offered it or it is gone.
+   */
+  private static final int SKIPPED = -1;
+
+  /**
+   * An unanswered offer. The arrays have an element for each candidate.
+   *
+   * @param entries each candidate's entry of {@link OfferedEntries}, or {@link #SKIPPED}
+   * @param weights the offered weight, which is negative unless this offer lists the candidate
+   */
+  private record OpenOffer(
+      OfferFormat format,
+      Offer.Encoded encoded,
+      IntArrayList positions,
+      int[] entries,
+      float[] weights) {}
+
   private final AddressPrf salt;
   private final OfferedEntries entries = new OfferedEntries();
   private final NodeParts node;
@@ -41,25 +62,23 @@ final class OfferSender {
   /** The weights that have left in this round, by label and address. */
   private final LongFloatHashMap[] sentWeights = {new LongFloatHashMap(), new LongFloatHashMap()};
 
+  /** By label, the copies that the peer has offered in this round, and so holds. */
+  private final SlotSet[] peerCopies = new SlotSet[Label.VALUES.size()];
+
+  private final Revision revision;
   private OfferQueue queue;
-
-  /** The positions of the unanswered offer, without its padding. */
-  private @Nullable IntArrayList openPositions;
-
-  /** For each open position, its entry and the weight that it offers. */
-  private int[] openEntries = new int[0];
-
-  private float[] openWeights = new float[0];
-  private Offer.@Nullable Encoded openOffer;
+  private @Nullable OpenOffer openOffer;
   private boolean padding;
   private int sentOfferCount;
   private int nextOfferCount;
   private long remainingBytes;
 
-  OfferSender(LinkSession session, int roundNumber, Forwarding forwarding) {
+  OfferSender(LinkSession session, int roundNumber, Forwarding forwarding, Revision revision) {
+    this.revision = revision;
     salt = session.createSalt(roundNumber, true);
     this.forwarding = forwarding;
     node = session.node();
+    Arrays.setAll(peerCopies, i -> new SlotSet(node.copies().getCopies(Label.VALUES.get(i))));
     giver = session.giver();
     history = session.history();
     history.startRound(roundNumber, node.platform().clock().getMonotonicMillis());
@@ -73,8 +92,12 @@ final class OfferSender {
     padding = roundNumber == 0 && forwarding.getListing().isPadded();
   }
 
+  SlotSet getPeerCopies(Label label) {
+    return peerCopies[label.ordinal()];
+  }
+
   boolean isComplete() {
-    return openPositions == null && !hasWantedCopy() && !needsOffer();
+    return openOffer == null && !hasWantedCopy() && !needsOffer();
   }
 
   private boolean needsOffer() {
@@ -89,44 +112,62 @@ final class OfferSender {
   }
 
   byte @Nullable [] pollOffer() {
-    if (openPositions != null || !needsOffer()) {
+    if (openOffer != null || !needsOffer()) {
       return null;
     }
     // An unsent envelope is offered in every stay, so its share and the number of entries would
     // identify its author to a peer without the zone key.
-    boolean disclosed = forwarding.disclosure().carriedCopies();
-    boolean padded = padding || !disclosed;
-    IntArrayList positions = queue.pollOffered(nextOfferCount, padded);
-    Selection selection = queue.getSelection();
-    int[] slots = selection.findSlots(positions);
-    int[] candidateValues = Offer.computeValues(salt, selection.getAddresses(positions));
-    int newEntry = entries.getSize();
-    openEntries = entries.findOrAdd(candidateValues);
-    openWeights = new float[positions.size()];
-    int entryCount = padded ? nextOfferCount : entries.getSize() - newEntry;
-    int[] values = new int[entryCount];
-    // Each random byte rounds the share that replaces it.
-    byte[] shares = node.random().nextBytes(entryCount);
-    int count = 0;
-    for (int i = 0; i < slots.length; i++) {
-      if (openEntries[i] == newEntry + count) {
-        Share share =
-            slots[i] == CopyIndex.ABSENT || !disclosed
-                ? Share.NONE
-                : forwarding.getShare(selection.getIndex(positions.get(i)), slots[i]);
-        openWeights[i] = share.weight();
-        values[count] = candidateValues[i];
-        shares[count] = share.encode(shares[count]);
-        count++;
-      }
-    }
-    addPadding(values, shares, count);
-    openPositions = positions;
+    boolean padded = padding || !forwarding.disclosure().carriedCopies();
+    // The first offer has the most valuable copies, for which a false match costs most.
+    boolean compact = revision == Revision.EXTENDED && sentOfferCount > 0;
+    // An observer who knew the number of entries would see how well the shares compress.
+    int maxCount = nextOfferCount - (compact ? node.random().nextInt(nextOfferCount / 8 + 1) : 0);
+    openOffer =
+        createOffer(
+            compact ? OfferFormat.COMPACT : OfferFormat.FIXED,
+            queue.pollOffered(maxCount, padded),
+            padded ? maxCount : 0);
     padding = false;
     sentOfferCount++;
     nextOfferCount = Math.min(Offer.MAX_ENTRY_COUNT, 2 * nextOfferCount);
-    openOffer = new Offer(values, shares).encode();
-    return openOffer.record();
+    return openOffer.encoded().record();
+  }
+
+  private OpenOffer createOffer(OfferFormat format, IntArrayList positions, int minEntryCount) {
+    Selection selection = queue.getSelection();
+    int[] slots = selection.findSlots(positions);
+    int[] candidateValues = Offer.computeValues(salt, selection.getAddresses(positions));
+    int[] candidateEntries = new int[slots.length];
+    float[] weights = new float[slots.length];
+    int[] values = new int[Math.max(minEntryCount, slots.length)];
+    // Each random byte rounds the share that replaces it.
+    byte[] shares = node.random().nextBytes(values.length);
+    boolean disclosed = forwarding.disclosure().carriedCopies();
+    entries.reserve(candidateValues);
+    Arrays.stream(peerCopies).forEach(SlotSet::update);
+    int count = 0;
+    for (int i = 0; i < slots.length; i++) {
+      int position = positions.buffer[i];
+      boolean skipped =
+          slots[i] == CopyIndex.ABSENT
+              || getPeerCopies(selection.getLabel(position)).contains(slots[i]);
+      candidateEntries[i] = skipped ? SKIPPED : entries.findEntry(candidateValues[i]);
+      weights[i] = -1;
+      if (!skipped && entries.tryAdd(candidateEntries[i], candidateValues[i])) {
+        Share share =
+            disclosed ? forwarding.getShare(selection.getIndex(position), slots[i]) : Share.NONE;
+        weights[i] = share.weight();
+        values[count] = format.truncateValue(candidateValues[i]);
+        shares[count] = format.encodeShare(share, shares[count]);
+        count++;
+      }
+    }
+    int entryCount = Math.max(minEntryCount, count);
+    Offer offer = new Offer(Arrays.copyOf(values, entryCount), Arrays.copyOf(shares, entryCount));
+    if (count < entryCount) {
+      addPadding(offer.values(), offer.shares(), count);
+    }
+    return new OpenOffer(format, format.encodeOffer(offer), positions, candidateEntries, weights);
   }
 
   /** As in an announcement, a padding entry is the value of its position in the round. */
@@ -137,21 +178,24 @@ final class OfferSender {
     Arrays.fill(shares, start, shares.length, Share.NONE.encode(node.random()));
   }
 
-  void handleAnswer(ByteBuffer body) {
-    IntArrayList positions = openPositions;
-    if (positions == null || openOffer == null) {
-      throw new MalformedDataException("answer without an open offer");
+  void handleAnswer(OfferFormat format, ByteBuffer body) {
+    OpenOffer offer = openOffer;
+    if (offer == null || offer.format() != format) {
+      throw new MalformedDataException("answer without an open offer of format " + format);
     }
-    openPositions = null;
-    int newEntry = entries.getAnsweredCount();
-    entries.addAnswers(openOffer.decodeAnswers(body));
+    openOffer = null;
+    byte[] answers = format.decodeAnswers(offer.encoded(), body);
     Selection selection = queue.getSelection();
-    int[] slots = selection.findSlots(positions);
+    int[] slots = selection.findSlots(offer.positions());
+    int listedCount = 0;
     for (int i = 0; i < slots.length; i++) {
-      int position = positions.get(i);
-      byte answer = entries.getAnswer(openEntries[i]);
-      boolean listed = openEntries[i] == newEntry;
-      newEntry += listed ? 1 : 0;
+      int position = offer.positions().buffer[i];
+      int entry = offer.entries()[i];
+      boolean listed = offer.weights()[i] >= 0;
+      if (listed) {
+        entries.setAnswer(entry, answers[listedCount++]);
+      }
+      int answer = entry == SKIPPED ? Offer.HELD : entries.getAnswer(entry);
       if (answer == Offer.WANTED) {
         if (!history.isWithheld(selection.getAddresses()[position])) {
           queue.handleWanted(position);
@@ -160,7 +204,8 @@ final class OfferSender {
         queue.handleVaccinated(position);
       } else if (listed && slots[i] != CopyIndex.ABSENT) {
         boolean atRelay = answer == Offer.HELD_AT_RELAY;
-        forwarding.handlePeerHolds(selection.getIndex(position), slots[i], openWeights[i], atRelay);
+        forwarding.handlePeerHolds(
+            selection.getIndex(position), slots[i], offer.weights()[i], atRelay);
       }
     }
     if (queue.needsWholeStore()) {

@@ -1,8 +1,5 @@
 package org.driftpost.core.encounter;
 
-import com.carrotsearch.hppc.ByteArrayList;
-import com.carrotsearch.hppc.IntArrayList;
-
 /**
  * The salted values that a round has offered, and their answers. The offers of a round share one
  * salt, so P4 lets them list an address only once, although it can be a candidate several times:
@@ -10,59 +7,63 @@ import com.carrotsearch.hppc.IntArrayList;
  */
 final class OfferedEntries {
   private static final int MIN_TABLE_LENGTH = 2048;
+  private static final int ANSWER_BITS = 2;
+  private static final int ANSWER_MASK = (1 << ANSWER_BITS) - 1;
 
-  private final IntArrayList values = new IntArrayList(0);
-  private final ByteArrayList answers = new ByteArrayList(0);
-
-  /** Linear probing, by the low bits of a value. An element is an entry plus 1. */
+  /** Linear probing, by the low bits of a value. An element is a value plus 1, and its answer. */
   private int[] table = {};
 
-  /** Returns the number of entries, which is also the number that the next new one gets. */
-  int getSize() {
-    return values.size();
-  }
+  private int size;
 
-  /** Returns the entry of each value, which is added if the round has not offered it. */
-  int[] findOrAdd(int[] offeredValues) {
-    int maxSize = values.size() + offeredValues.length;
-    values.ensureCapacity(maxSize);
-    if (2 * maxSize > table.length) {
-      table = new int[Math.max(MIN_TABLE_LENGTH, 4 * Integer.highestOneBit(maxSize))];
-      for (int entry = 0; entry < values.size(); entry++) {
-        table[findTableIndex(values.buffer[entry])] = entry + 1;
+  /** Never read: it keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
+
+  /** Makes space for {@code values}, and prefetches it. This invalidates the earlier entries. */
+  void reserve(int[] values) {
+    int count = values.length;
+    if (2 * (size + count) > table.length) {
+      int[] oldTable = table;
+      table = new int[Math.max(MIN_TABLE_LENGTH, 8 * Integer.highestOneBit(size + count))];
+      for (int element : oldTable) {
+        if (element != 0) {
+          table[findEntry((element >>> ANSWER_BITS) - 1)] = element;
+        }
       }
     }
-    int[] entries = new int[offeredValues.length];
-    for (int i = 0; i < entries.length; i++) {
-      int tableIndex = findTableIndex(offeredValues[i]);
-      if (table[tableIndex] == 0) {
-        values.add(offeredValues[i]);
-        table[tableIndex] = values.size();
-      }
-      entries[i] = table[tableIndex] - 1;
+    int sum = 0;
+    for (int value : values) {
+      sum += table[value & (table.length - 1)];
     }
-    return entries;
+    prefetchedSum = sum;
   }
 
-  /** Records the answers of the unanswered entries. Further {@code codes} answer padding. */
-  void addAnswers(byte[] codes) {
-    answers.add(codes, 0, getSize() - answers.size());
-  }
-
-  int getAnsweredCount() {
-    return answers.size();
-  }
-
-  byte getAnswer(int entry) {
-    return answers.get(entry);
-  }
-
-  private int findTableIndex(int value) {
+  /** Returns the entry that has {@code value}, or else the free one that it would take. */
+  int findEntry(int value) {
     int mask = table.length - 1;
-    int index = value & mask;
-    while (table[index] != 0 && values.buffer[table[index] - 1] != value) {
-      index = (index + 1) & mask;
+    int entry = value & mask;
+    while (table[entry] != 0 && table[entry] >>> ANSWER_BITS != value + 1) {
+      entry = (entry + 1) & mask;
     }
-    return index;
+    return entry;
+  }
+
+  /** Adds {@code value} at the result of {@link #findEntry}, and returns whether it is new. */
+  boolean tryAdd(int entry, int value) {
+    if (table[entry] != 0) {
+      return false;
+    }
+    table[entry] = (value + 1) << ANSWER_BITS;
+    size++;
+    return true;
+  }
+
+  /** Sets the answer of an entry that has had none. */
+  void setAnswer(int entry, int answer) {
+    table[entry] |= answer;
+  }
+
+  int getAnswer(int entry) {
+    return table[entry] & ANSWER_MASK;
   }
 }

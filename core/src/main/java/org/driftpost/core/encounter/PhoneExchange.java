@@ -5,8 +5,10 @@ import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.carry.Share;
+import org.driftpost.core.carry.SlotSet;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.envelope.Envelope;
@@ -46,7 +48,7 @@ final class PhoneExchange implements Round {
     this.forwarding = forwarding;
     node = session.node();
     handoffs = session.receiver();
-    offers = new OfferSender(session, roundNumber, forwarding);
+    offers = new OfferSender(session, roundNumber, forwarding, revision);
     lookup = new SaltedLookup(node.copies(), session.createSalt(roundNumber, false), node.random());
     vaccines =
         new VaccineSender(
@@ -60,8 +62,9 @@ final class PhoneExchange implements Round {
   @Override
   public void handleRecord(byte kind, ByteBuffer body) {
     switch (kind) {
-      case RecordKind.OFFER -> handleOffer(Offer.decode(body));
-      case RecordKind.OFFER_ANSWER -> offers.handleAnswer(body);
+      case RecordKind.OFFER -> handleOffer(OfferFormat.FIXED, body);
+      case RecordKind.OFFER_ANSWER -> offers.handleAnswer(OfferFormat.FIXED, body);
+      case RecordKind.COMPACT_OFFER, RecordKind.COMPACT_ANSWER -> handleCompactRecord(kind, body);
       case RecordKind.COPIES -> handleCopies(Batch.decodeCopies(retainBody(body)));
       case RecordKind.DECLINED -> offers.handleDeclined(body);
       case RecordKind.BATCH -> handleBatch(Batch.decodeHandoffs(retainBody(body)));
@@ -80,7 +83,20 @@ final class PhoneExchange implements Round {
     }
   }
 
-  private void handleOffer(Offer offer) {
+  /** Any other peer must see what release 0.5.0 would do, which skips these kinds. */
+  private void handleCompactRecord(byte kind, ByteBuffer body) {
+    if (revision != Revision.EXTENDED) {
+      return;
+    }
+    if (kind == RecordKind.COMPACT_OFFER) {
+      handleOffer(OfferFormat.COMPACT, body);
+    } else {
+      offers.handleAnswer(OfferFormat.COMPACT, body);
+    }
+  }
+
+  private void handleOffer(OfferFormat format, ByteBuffer body) {
+    Offer offer = format.decodeOffer(body);
     if (answer != null) {
       throw new MalformedDataException("offer before the answer to the previous one");
     }
@@ -90,25 +106,30 @@ final class PhoneExchange implements Round {
     receivedOfferCount++;
     byte[] codes = new byte[offer.values().length];
     if (forwarding.disclosure().carriedCopies()) {
-      SaltedLookup.Matches matches = lookup.findMatches(offer.values());
+      SaltedLookup.Matches matches = lookup.findMatches(offer.values(), format.valueBits);
       vaccines.addOffered(matches, codes);
       for (Label label : Label.VALUES) {
         CopyIndex index = node.copies().getCopies(label);
-        mergeHeld(index, matches.getSlots(index), offer, codes);
+        mergeHeld(index, matches.getSlots(index), offer, codes, offers.getPeerCopies(label));
       }
     }
-    answer = Offer.encodeAnswers(codes);
+    answer = format.encodeAnswers(codes);
   }
 
   /** Answers the wanted entries that {@code index} holds, and takes their weight. */
-  private void mergeHeld(CopyIndex index, int[] slots, Offer offer, byte[] codes) {
+  private void mergeHeld(
+      CopyIndex index, int[] slots, Offer offer, byte[] codes, SlotSet peerCopies) {
+    peerCopies.update();
     for (int i = 0; i < slots.length; i++) {
       if (slots[i] != CopyIndex.ABSENT
           && codes[i] == Offer.WANTED
           && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
-        boolean atRelay = forwarding.getShare(index, slots[i]).atRelay();
+        Share share = Share.decode(offer.shares()[i]);
+        // The plain answer is the shorter one, and the peer already has a flag that it offers.
+        boolean atRelay = forwarding.getShare(index, slots[i]).atRelay() && !share.atRelay();
         codes[i] = (byte) (atRelay ? Offer.HELD_AT_RELAY : Offer.HELD);
-        forwarding.mergeOffer(index, slots[i], Share.decode(offer.shares()[i]));
+        forwarding.mergeOffer(index, slots[i], share);
+        peerCopies.add(slots[i]);
       }
     }
   }

@@ -47,7 +47,10 @@ final class RoundTimer {
 
   /** Counts a record of either side that another round would repeat. */
   void handleRecord(byte kind, int length) {
-    if (kind == RecordKind.PAGE || kind == RecordKind.QUERY || kind == RecordKind.OFFER) {
+    if (kind == RecordKind.PAGE
+        || kind == RecordKind.QUERY
+        || kind == RecordKind.OFFER
+        || kind == RecordKind.COMPACT_OFFER) {
       roundBytes += length;
     }
   }

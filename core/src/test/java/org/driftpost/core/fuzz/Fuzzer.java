@@ -30,6 +30,8 @@ public final class Fuzzer {
               EnvelopeFuzzTarget::new,
               "announcement",
               AnnouncementFuzzTarget::new,
+              "offer",
+              OfferFuzzTarget::new,
               "invitation",
               InvitationFuzzTarget::new,
               "network",

@@ -48,7 +48,9 @@ class DisclosureTest {
     assertThat(phone.getCounts()).hasSize(1);
     assertThat(peer.isAnnounced(envelope)).isEqualTo(visible);
     assertThat(peer.answers.contains(Offer.HELD)).isEqualTo(visible);
-    assertThat(peer.offeredEnvelopes).hasSize(visible ? 1 : 0);
+    // A peer that has offered the envelope is not offered it back.
+    assertThat(peer.offeredEnvelopes).isEmpty();
+    assertThat(createPeer(linkClass).visit(phone).offeredEnvelopes).hasSize(visible ? 1 : 0);
     assertThat(createPeer(linkClass).query(List.of(envelope)).visit(phone).replies)
         .hasSize(visible ? 1 : 0);
   }

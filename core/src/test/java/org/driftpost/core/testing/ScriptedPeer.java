@@ -22,6 +22,7 @@ import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Request;
+import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.encounter.wire.Salt;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
@@ -75,6 +76,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private final List<byte[]> probedEnvelopes = new ArrayList<>();
   private final List<Long> queriedAddresses = new ArrayList<>();
   private Offer.Encoded sentOffer = new Offer(new int[0], new byte[0]).encode();
+  private Revision revision = Revision.BASE;
   private boolean answering = true;
   private int answerCode = Offer.WANTED;
   private boolean accepting;
@@ -113,6 +115,12 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
                     .put((byte) CopyIndex.NO_HINT)
                     .put(envelope)
                     .array()));
+    return this;
+  }
+
+  /** States {@code newRevision} in the claim. This peer still skips the records that it adds. */
+  public ScriptedPeer setRevision(Revision newRevision) {
+    revision = newRevision;
     return this;
   }
 
@@ -272,6 +280,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         new LinkProof(keyring, nowSeconds, network.getZone(site), handshakeHash, initiator);
     ByteBuffer claim = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     Claim.RESIDENT.encode(claim);
+    claim.put(1, revision.encode(claim.get(1)));
     AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, 0));
     if (!probedEnvelopes.isEmpty()) {
       long[] addresses =

@@ -8,7 +8,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.wire.DirectRecords;
-import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -36,9 +36,12 @@ final class AnnouncementChecker implements Device.Observer {
     if (sent && kind == RecordKind.QUERY) {
       IntStream values = Arrays.stream(Query.decode(body).values());
       compareValues(Statistic.COMPARED_QUERY_PAIRS, values, Query.VALUE_BITS);
-    } else if (sent && kind == RecordKind.OFFER) {
-      IntStream values = Arrays.stream(Offer.decode(body).values());
-      compareValues(Statistic.COMPARED_OFFER_PAIRS, values, Offer.VALUE_BITS);
+    } else if (sent && (kind == RecordKind.OFFER || kind == RecordKind.COMPACT_OFFER)) {
+      // Offers of the two formats are compared in the bits that both have.
+      OfferFormat format = kind == RecordKind.OFFER ? OfferFormat.FIXED : OfferFormat.COMPACT;
+      IntStream values =
+          Arrays.stream(format.decodeOffer(body).values()).map(OfferFormat.COMPACT::truncateValue);
+      compareValues(Statistic.COMPARED_OFFER_PAIRS, values, OfferFormat.COMPACT.valueBits);
     } else if (sent && kind == RecordKind.PAGE) {
       Page page = Page.decode(body);
       compareValues(

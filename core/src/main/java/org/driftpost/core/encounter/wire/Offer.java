@@ -70,9 +70,14 @@ public record Offer(int[] values, byte[] shares) {
 
   /** Decodes what follows the kind byte. */
   public static Offer decode(ByteBuffer body) {
-    byte[] page = RecordKind.readBytes(body, body.getShort() & 0xffff);
-    int[] values = RicePage.decode(ByteBuffer.wrap(page), VALUE_BITS);
+    int[] values = decodeValues(body, VALUE_BITS);
     return new Offer(values, RecordKind.readBytes(body, values.length));
+  }
+
+  /** Decodes a page behind its length. */
+  static int[] decodeValues(ByteBuffer body, int valueBits) {
+    byte[] page = RecordKind.readBytes(body, body.getShort() & 0xffff);
+    return RicePage.decode(ByteBuffer.wrap(page), valueBits);
   }
 
   public static byte[] encodeAnswers(byte[] answers) {

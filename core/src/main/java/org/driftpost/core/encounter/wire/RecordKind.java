@@ -43,6 +43,10 @@ public final class RecordKind {
   /** A record of the transfer of the app's release. */
   public static final byte RELEASE = 34;
 
+  // Between two residents of Revision.EXTENDED.
+  public static final byte COMPACT_OFFER = 35;
+  public static final byte COMPACT_ANSWER = 36;
+
   /** Extension i has the kind {@code FIRST_EXTENSION + i}. Unknown kinds are ignored. */
   public static final byte FIRST_EXTENSION = 64;
 

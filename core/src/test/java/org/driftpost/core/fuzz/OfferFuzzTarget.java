@@ -1,0 +1,68 @@
+package org.driftpost.core.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.OfferFormat;
+import org.driftpost.core.model.MalformedDataException;
+
+/** The body of a compact offer or answer that decodes must survive another encoding. */
+final class OfferFuzzTarget implements FuzzTarget {
+  private static final OfferFormat FORMAT = OfferFormat.COMPACT;
+  private static final int ENTRY_COUNT = 100;
+
+  /** Its entries are in the order of its record. */
+  private final Offer.Encoded answeredOffer =
+      FORMAT.encodeOffer(
+          new Offer(IntStream.range(0, ENTRY_COUNT).toArray(), new byte[ENTRY_COUNT]));
+
+  @Override
+  public List<byte[]> createSeeds() {
+    Random random = new Random(1);
+    byte[] codes = new byte[ENTRY_COUNT];
+    for (int i = 0; i < codes.length; i++) {
+      codes[i] = (byte) random.nextInt(4);
+    }
+    Offer offer = new Offer(random.ints(ENTRY_COUNT, 0, 1 << FORMAT.valueBits).toArray(), codes);
+    return List.of(
+        getBody(FORMAT.encodeOffer(offer).record()), getBody(FORMAT.encodeAnswers(codes)));
+  }
+
+  @Override
+  public void runInput(byte[] input) {
+    runDecoder(() -> checkOffer(FORMAT.decodeOffer(ByteBuffer.wrap(input))));
+    runDecoder(() -> checkAnswers(FORMAT.decodeAnswers(answeredOffer, ByteBuffer.wrap(input))));
+  }
+
+  private static void checkOffer(Offer offer) {
+    Offer.Encoded encoded = FORMAT.encodeOffer(offer);
+    Offer decoded = FORMAT.decodeOffer(ByteBuffer.wrap(getBody(encoded.record())));
+    assertThat(decoded.values()).isEqualTo(offer.values());
+    for (int i = 0; i < offer.shares().length; i++) {
+      assertThat(decoded.shares()[i]).isEqualTo(offer.shares()[encoded.order()[i]]);
+    }
+  }
+
+  private void checkAnswers(byte[] answers) {
+    ByteBuffer body = ByteBuffer.wrap(getBody(FORMAT.encodeAnswers(answers)));
+    assertThat(FORMAT.decodeAnswers(answeredOffer, body)).isEqualTo(answers);
+  }
+
+  private static void runDecoder(Runnable check) {
+    try {
+      check.run();
+    } catch (MalformedDataException | BufferUnderflowException expected) {
+      // The only failures allowed; an encounter treats the second as the first.
+    }
+  }
+
+  private static byte[] getBody(byte[] record) {
+    return Arrays.copyOfRange(record, 1, record.length);
+  }
+}
