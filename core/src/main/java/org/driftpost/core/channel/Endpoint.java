@@ -378,8 +378,29 @@ public final class Endpoint {
     return lists.isCovered(message, member);
   }
 
-  public WorkBudget getWorkBudget() {
-    return budget;
+  /** Leaves large tasks to further calls, which {@link #hasRemainingWork} asks for. */
+  public void enableWorkLimit() {
+    budget.enableLimit();
+    addresses.enableBackgroundWork();
+  }
+
+  /** Returns whether {@link #runBackgroundStep} and {@link #runDueTasks} are due again. */
+  public boolean hasRemainingWork() {
+    return budget.isExhausted() || (reconciler.isReady() && addresses.hasBackgroundWork());
+  }
+
+  /** Returns false while the first lookup of an encounter would take much of the remaining work. */
+  public boolean isReadyForEncounters() {
+    return !reconciler.isReady() || !addresses.isIncomplete();
+  }
+
+  /** Does a part of the work that no encounter or command should wait for. */
+  public void runBackgroundStep() {
+    if (reconciler.isReady() && addresses.hasBackgroundWork()) {
+      // It decides which channels are open.
+      reconciler.runDeferredTasks();
+      addresses.runBackgroundStep();
+    }
   }
 
   public Messenger getMessenger() {
@@ -531,10 +552,10 @@ public final class Endpoint {
   }
 
   /**
-   * Returns a number that changes when a handshake adds keys. An announcement that was tested
-   * before the change may hold further envelopes for this node.
+   * Returns a number that changes when a handshake adds keys, or a background step addresses. An
+   * announcement that was tested before the change may hold further envelopes for this node.
    */
   public int getKeyVersion() {
-    return channels.getKeyVersion();
+    return channels.getKeyVersion() + addresses.getBackgroundStepCount();
   }
 }

@@ -18,7 +18,7 @@ class BacklogTest extends GroupFixture {
     importChannel();
     IntStream.range(0, 1000).forEach(index -> alice.send("bob", "text " + index));
     alice.takeEnvelopes();
-    alice.endpoint.getWorkBudget().enableLimit();
+    alice.endpoint.enableWorkLimit();
     clock.advanceSeconds(55 * HOUR_SECONDS);
 
     do {
@@ -26,7 +26,7 @@ class BacklogTest extends GroupFixture {
       assertThat(envelopes).hasSizeBetween(1, 300);
       bob.carry(envelopes);
       inFlight.addAll(envelopes);
-    } while (alice.endpoint.getWorkBudget().isExhausted());
+    } while (alice.endpoint.hasRemainingWork());
 
     bob.fetch(inFlight);
     assertThat(bob.receiveTexts()).hasSize(1000);

@@ -53,6 +53,9 @@ public final class EventLoop implements Closeable {
   private final CompletableFuture<Boolean> stoppedCleanly = new CompletableFuture<>();
   private volatile boolean closed;
 
+  /** The transports must not wait for work that keeps failing. */
+  private boolean hasRemainingWorkFailed;
+
   public EventLoop(Node node, Clock clock, DaemonLog log) throws IOException {
     this.node = node;
     this.clock = clock;
@@ -191,7 +194,12 @@ public final class EventLoop implements Closeable {
     try {
       while (!closed) {
         runPendingCalls();
-        long deadlineMillis = Math.min(runPeriodicTasks(), pollTransports());
+        long deadlineMillis = runPeriodicTasks();
+        if (node.isReadyForEncounters() || hasRemainingWorkFailed) {
+          deadlineMillis = Math.min(deadlineMillis, pollTransports());
+        } else {
+          deadlineMillis = clock.getMonotonicMillis();
+        }
         deadlineMillis = Math.min(deadlineMillis, runRemainingWork());
         if (calls.isEmpty()) {
           handleIdle();
@@ -219,6 +227,7 @@ public final class EventLoop implements Closeable {
 
   /** Returns when the loop must run again. What it has sealed may be due on an open link. */
   private long runRemainingWork() {
+    hasRemainingWorkFailed = false;
     if (!node.hasRemainingWork()) {
       return Long.MAX_VALUE;
     }
@@ -226,6 +235,7 @@ public final class EventLoop implements Closeable {
       node.runDueTasks();
       return clock.getMonotonicMillis();
     } catch (RuntimeException e) {
+      hasRemainingWorkFailed = true;
       reportFailure(e);
       return clock.getMonotonicMillis() + FAILURE_RETRY_MILLIS;
     }

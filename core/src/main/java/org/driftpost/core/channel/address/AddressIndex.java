@@ -21,8 +21,8 @@ final class AddressIndex {
   /** Space for the addresses that deliveries add to a phone's table. */
   private static final int SPARE_SLOT_COUNT = 1024;
 
-  /** A larger filter would miss the processor's cache as often as the slots do. */
-  private static final int MAX_FILTER_WORD_COUNT = 1 << 16;
+  /** 128 kB: an office has 64 shards or more, each with its own filter. */
+  private static final int MAX_FILTER_WORD_COUNT = 1 << 14;
 
   private static final double MAX_LOAD_FACTOR = 0.85;
 

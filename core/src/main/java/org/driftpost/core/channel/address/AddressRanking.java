@@ -157,7 +157,7 @@ final class AddressRanking {
       Consumer<Consumer<ReceiveWindow>> windows, LocalIndexes local, AddressIndex index) {
     windows.accept(this::countValues);
 
-    LocalIndexes countedLocal = new LocalIndexes(local);
+    LocalIndexes countedLocal = local.createCopy();
     resetPositions();
     windows.accept(
         window -> {

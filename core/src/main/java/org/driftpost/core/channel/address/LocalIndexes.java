@@ -25,10 +25,41 @@ final class LocalIndexes {
 
   private static final int MIN_IDLE_MARKER_COUNT = 2;
 
-  private final int idleMarkerCount;
+  /** The indexes that count against {@link #MAX_EXTRA_COUNT}, in all shards. */
+  private static final class ExtraTotal {
+    int count;
+  }
+
+  private final ExtraTotal total;
+  private int idleMarkerCount = CountMarker.MAX_COUNT;
+
+  /** This shard's part of {@link #total}. */
   private int extraCount;
 
-  LocalIndexes(int channelCount) {
+  LocalIndexes() {
+    this(new ExtraTotal());
+  }
+
+  private LocalIndexes(ExtraTotal total) {
+    this.total = total;
+  }
+
+  /** Returns an instance for another shard, which shares the limit. */
+  LocalIndexes createSibling() {
+    return new LocalIndexes(total);
+  }
+
+  /** Returns an instance that selects the same indexes, and changes no count of this one. */
+  LocalIndexes createCopy() {
+    LocalIndexes copy = new LocalIndexes();
+    copy.idleMarkerCount = idleMarkerCount;
+    copy.total.count = total.count;
+    return copy;
+  }
+
+  /** Starts a ranking of the shard. {@code channelCount} is that of the whole node. */
+  void reset(int channelCount) {
+    addExtraCount(-extraCount);
     idleMarkerCount =
         Math.max(
             MIN_IDLE_MARKER_COUNT,
@@ -36,9 +67,9 @@ final class LocalIndexes {
                 CountMarker.MAX_COUNT, MAX_IDLE_MARKERS_PER_EPOCH / Math.max(1, channelCount)));
   }
 
-  LocalIndexes(LocalIndexes original) {
-    idleMarkerCount = original.idleMarkerCount;
-    extraCount = original.extraCount;
+  private void addExtraCount(int count) {
+    extraCount += count;
+    total.count += count;
   }
 
   void collectAll(ReceiveWindow window, IntArrayList indexes) {
@@ -51,8 +82,8 @@ final class LocalIndexes {
       collectLookahead(window, indexes);
       int markerCount = window.getKnownCount() == 0 ? idleMarkerCount : CountMarker.MAX_COUNT;
       collectMarkers(window, 0, markerCount, indexes);
-    } else if (window.isCrowded() && extraCount < MAX_EXTRA_COUNT) {
-      extraCount += SendChain.OVERFLOW_INDEX_COUNT;
+    } else if (window.isCrowded() && total.count < MAX_EXTRA_COUNT) {
+      addExtraCount(SendChain.OVERFLOW_INDEX_COUNT);
       int end = SendChain.FIRST_OVERFLOW_INDEX + SendChain.OVERFLOW_INDEX_COUNT;
       collectRange(window, SendChain.RECOVERY_INDEX_COUNT, end, indexes);
     }
@@ -63,13 +94,13 @@ final class LocalIndexes {
     int knownCount = window.getKnownCount();
     int end = window.isComplete() ? knownCount : CountMarker.getLookaheadEnd(knownCount);
     int start = Math.max(window.getLocalEnd(), end - MAX_WINDOW_COUNT);
-    if (extraCount >= MAX_EXTRA_COUNT) {
+    if (total.count >= MAX_EXTRA_COUNT) {
       start = Math.max(start, knownCount - CountMarker.MIN_LOOKAHEAD_COUNT);
       end = Math.min(end, knownCount + CountMarker.MIN_LOOKAHEAD_COUNT);
     }
     int previousSize = indexes.size();
     collectRange(window, start, end, indexes);
-    extraCount += Math.max(0, indexes.size() - previousSize - CountMarker.MIN_LOOKAHEAD_COUNT);
+    addExtraCount(Math.max(0, indexes.size() - previousSize - CountMarker.MIN_LOOKAHEAD_COUNT));
     window.setLocalEnd(Math.max(window.getLocalEnd(), end));
   }
 

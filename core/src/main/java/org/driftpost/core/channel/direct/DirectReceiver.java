@@ -77,15 +77,16 @@ final class DirectReceiver {
   byte[] createRequest(boolean ready) {
     List<Long> addresses = new ArrayList<>();
     if (ready && peerSummary != null) {
-      DirectAddresses expected = delivery.addresses().getDirectAddresses();
-      int[] values =
-          DirectSummary.computeValues(peerSalt, expected.getAddresses(), expected.getSize());
       BitSet summarized = new BitSet();
       Arrays.stream(peerSummary).forEach(summarized::set);
-      for (int i = 0; i < values.length; i++) {
-        ReceiveWindow window = summarized.get(values[i]) ? expected.findWindow(i) : null;
-        if (window != null && canAnswer(window)) {
-          addresses.add(expected.getAddresses()[i]);
+      for (DirectAddresses expected : delivery.addresses().listDirectAddresses()) {
+        int[] values =
+            DirectSummary.computeValues(peerSalt, expected.getAddresses(), expected.getSize());
+        for (int i = 0; i < values.length; i++) {
+          ReceiveWindow window = summarized.get(values[i]) ? expected.findWindow(i) : null;
+          if (window != null && canAnswer(window)) {
+            addresses.add(expected.getAddresses()[i]);
+          }
         }
       }
     }
@@ -151,7 +152,10 @@ final class DirectReceiver {
   }
 
   void findMatches() {
-    DirectAddresses expected = delivery.addresses().getDirectAddresses();
+    delivery.addresses().listDirectAddresses().forEach(this::findMatches);
+  }
+
+  private void findMatches(DirectAddresses expected) {
     long[] entries =
         DirectRecords.computeEntries(peerSalt, expected.getAddresses(), expected.getSize());
     for (int i = 0; i < entries.length; i++) {
