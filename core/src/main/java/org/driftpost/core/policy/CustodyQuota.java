@@ -3,8 +3,10 @@ package org.driftpost.core.policy;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.CountedRecords;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.platform.Clock;
 
@@ -55,15 +57,31 @@ final class CustodyQuota {
     if (!custody.needsCustody(destination)) {
       return true;
     }
+    long limitBytes = budgetBytes - budgetBytes / CUSTODY_RESERVE_DIVISOR;
+    long storedBytes = getMaxStoredBytes();
+    if (storedBytes < FREE_SPACE_FACTOR * (limitBytes - storedBytes)) {
+      // The copy would fit even if all others were in its queue.
+      return true;
+    }
     recountIfDue();
-    long freeBytes = budgetBytes - budgetBytes / CUSTODY_RESERVE_DIVISOR - custodyBytes;
     return bytesByExitZone[custody.getExits().getExitZone(destination)]
-        < FREE_SPACE_FACTOR * freeBytes;
+        < FREE_SPACE_FACTOR * (limitBytes - custodyBytes);
+  }
+
+  /** Returns at least the charged bytes of all copies. No total has those of the authored ones. */
+  private long getMaxStoredBytes() {
+    CopyIndex local = copies.getCopies(Label.LOCAL);
+    CopyIndex carried = copies.getCopies(Label.PRIVATE);
+    return local.getCacheBytes()
+        + local.getCountedBytes()
+        + carried.getCacheBytes()
+        + (long) carried.getSize() * CountedRecords.getChargedBytes(CacheItem.MAX_BYTES);
   }
 
   /** Counts a copy that {@link #hasSpace} has admitted. */
   void addCopy(int destination, int length) {
-    if (custody.needsCustody(destination)) {
+    // An outdated count is not used again.
+    if (custody.needsCustody(destination) && clock.getMonotonicMillis() < recountMillis) {
       bytesByExitZone[custody.getExits().getExitZone(destination)] += length;
       custodyBytes += length;
     }
