@@ -386,7 +386,8 @@ public final class Endpoint {
 
   /** Returns whether {@link #runBackgroundStep} and {@link #runDueTasks} are due again. */
   public boolean hasRemainingWork() {
-    return budget.isExhausted() || (reconciler.isReady() && addresses.hasBackgroundWork());
+    return budget.isExhausted()
+        || (reconciler.isReady() && (addresses.hasBackgroundWork() || reconciler.isErasing()));
   }
 
   /** Returns false while the first lookup of an encounter would take much of the remaining work. */
@@ -400,6 +401,8 @@ public final class Endpoint {
       // It decides which channels are open.
       reconciler.runDeferredTasks();
       addresses.runBackgroundStep();
+    } else if (reconciler.isErasing()) {
+      reconciler.continueErasure();
     }
   }
 

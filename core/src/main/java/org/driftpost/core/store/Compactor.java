@@ -191,28 +191,42 @@ final class Compactor {
       return false;
     }
     int copyBytes = 0;
-    for (Segment segment : listSegmentsToErase()) {
+    for (Segment segment : listSegmentsToErase(Long.MAX_VALUE)) {
       copyBytes = Math.max(copyBytes, getCompactionBytes(segment));
     }
     return !reserve.hasFreeBytes(copyBytes);
   }
 
-  private List<Segment> listSegmentsToErase() {
+  private List<Segment> listSegmentsToErase(long lastSequence) {
     List<Segment> selected = new ArrayList<>(segments.getAll());
-    selected.removeIf(segment -> !segment.hasDeadSecrets && !segment.damaged);
+    selected.removeIf(
+        segment ->
+            segment.sequence > lastSequence || (!segment.hasDeadSecrets && !segment.damaged));
     return selected;
   }
 
-  void eraseDeadSecrets() throws IOException {
-    List<Segment> selected = listSegmentsToErase();
+  /**
+   * Compacts the segments up to {@code lastSequence} that have a dead secret, until it has read
+   * {@code maxBytes}. Returns whether none remains.
+   */
+  boolean eraseDeadSecrets(long lastSequence, long maxBytes) throws IOException {
+    List<Segment> selected = listSegmentsToErase(lastSequence);
     // The head goes first, or the copies from the other segments would be copied again.
     if (selected.remove(segments.getHead())) {
       selected.add(0, segments.getHead());
     }
+    long readBytes = 0;
     for (Segment segment : selected) {
+      if (readBytes >= maxBytes) {
+        return false;
+      }
+      readBytes += segment.sizeBytes;
       compactSegment(segment);
     }
-    index.resetProtectedIds();
+    if (lastSequence == Long.MAX_VALUE || listSegmentsToErase(Long.MAX_VALUE).isEmpty()) {
+      index.resetProtectedIds();
+    }
+    return true;
   }
 
   private boolean hasSpace(long commitBytes, int largestRecordBytes) {

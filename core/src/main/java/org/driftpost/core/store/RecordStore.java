@@ -423,14 +423,27 @@ public final class RecordStore {
    * would take the {@link AlarmSpace} of a full disk.
    */
   public boolean eraseDeadRecords() {
+    return erasePart(Long.MAX_VALUE, Long.MAX_VALUE) == ErasureResult.FINISHED;
+  }
+
+  /** Returns a position of the log that every committed body precedes, for {@link #erasePart}. */
+  public long getLogPosition() {
+    return log.getHeadSequence();
+  }
+
+  /**
+   * As {@link #eraseDeadRecords}, but stops once it has rewritten {@code maxBytes}. It leaves the
+   * bodies after {@code logPosition}, so that the commits between two parts cannot prolong it.
+   */
+  public ErasureResult erasePart(long logPosition, long maxBytes) {
     // The reserve exists for this, and a failure in between would leave the bodies on disk.
     boolean hadReserve = log.deleteReserve();
     commit();
-    boolean isErased = log.eraseDeadSecrets(true);
+    ErasureResult result = log.eraseDeadSecrets(logPosition, maxBytes, true);
     if (hadReserve) {
       log.hasDiskSpace(false);
     }
-    return isErased;
+    return result;
   }
 
   /**
@@ -447,7 +460,7 @@ public final class RecordStore {
         // The erasure may have to copy the commit, which is large if it replaces bodies.
         if (!log.hasFreeBytes(2 * (stagedBytes + segmentBytes))) {
           commit();
-          log.eraseDeadSecrets(false);
+          log.eraseDeadSecrets(Long.MAX_VALUE, Long.MAX_VALUE, false);
           log.hasDiskSpace(true);
         }
         partStartBytes = committedBytes + staged.getMaxEntryBytes();

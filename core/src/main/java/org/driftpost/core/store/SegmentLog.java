@@ -183,18 +183,24 @@ final class SegmentLog {
     }
   }
 
-  /** Returns false, with nothing erased, if the erasure would cost the alarm space. */
-  boolean eraseDeadSecrets(boolean rotatesKey) {
+  long getHeadSequence() {
+    return segments.getHead().sequence;
+  }
+
+  /** Erases a part of at most about {@code maxBytes}, from segments up to {@code lastSequence}. */
+  ErasureResult eraseDeadSecrets(long lastSequence, long maxBytes, boolean rotatesKey) {
     checkNotFailed();
     try {
       if (compactor.doesErasureNeedAlarmSpace()) {
-        return false;
+        return ErasureResult.NO_DISK_SPACE;
       }
-      compactor.eraseDeadSecrets();
+      if (!compactor.eraseDeadSecrets(lastSequence, maxBytes)) {
+        return ErasureResult.UNFINISHED;
+      }
       if (rotatesKey) {
         segments.storage.rotateKey();
       }
-      return true;
+      return ErasureResult.FINISHED;
     } catch (IOException e) {
       throw recordFailure(e);
     }

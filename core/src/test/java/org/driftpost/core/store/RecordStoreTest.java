@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.Random;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
@@ -129,6 +132,35 @@ class RecordStoreTest {
     assertThat(storage.containsBytes(oldKey)).isFalse();
     assertThat(storage.containsBytes(newKey)).isTrue();
     assertThat(storage.getWrittenBytes() - writtenBytes).isLessThan(130_000);
+  }
+
+  @Test
+  void erasureInPartsEndsAlthoughEachCommitBetweenThemAddsADeadSecret() {
+    SeededRandom random = new SeededRandom(3);
+    int[] ids = new int[4000];
+    Arrays.setAll(ids, index -> insert(RecordType.CHANNEL, random.nextBytes(200)));
+    store.commit();
+    List<byte[]> oldBodies = new ArrayList<>();
+    for (int index = 0; index < ids.length; index += 100) {
+      byte[] body = new byte[200];
+      store.read(ids[index], body, 0);
+      oldBodies.add(body);
+      store.replace(ids[index], random.nextBytes(200));
+    }
+    store.commit();
+    long logPosition = store.getLogPosition();
+
+    int partCount = 1;
+    for (; store.erasePart(logPosition, 1) == ErasureResult.UNFINISHED; partCount++) {
+      assertThat(partCount).isLessThan(40);
+      for (int index = 0; index < 20; index++) {
+        store.replace(ids[random.nextInt(ids.length)], random.nextBytes(200));
+      }
+    }
+
+    storage.losePower();
+    assertThat(partCount).isGreaterThan(5);
+    assertThat(oldBodies).noneMatch(storage::containsBytes);
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.driftpost.core.channel.device.Devices;
 import org.driftpost.core.channel.device.KeyPolicy;
 import org.driftpost.core.channel.direct.Readiness;
 import org.driftpost.core.channel.protocol.Connections;
+import org.driftpost.core.channel.protocol.DailyErasure;
 import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.protocol.Maintenance;
 import org.driftpost.core.channel.protocol.Reconcilable;
@@ -47,6 +48,7 @@ public final class Reconciler implements Readiness {
   private final Dispatcher dispatcher;
   private final Scheduler scheduler;
   private final Maintenance maintenance;
+  private final DailyErasure erasure;
   private final List<Reconcilable> parts;
   private final LongFunction<KeyPolicy> keyPolicies;
 
@@ -101,6 +103,7 @@ public final class Reconciler implements Readiness {
     this.connections = connections;
     this.scheduler = scheduler;
     this.maintenance = maintenance;
+    erasure = new DailyErasure(maintenance, scheduler.budget());
     this.parts = parts;
     this.keyPolicies = keyPolicies;
   }
@@ -175,7 +178,7 @@ public final class Reconciler implements Readiness {
       checkedEpoch = oldestEpoch;
       parts.forEach(Reconcilable::runDailyTasks);
       applyChanges();
-      maintenance.runDailyTasks(oldestEpoch);
+      erasure.startErasure(oldestEpoch);
       applyChanges();
     }
     unsentResets.runDueTasks();
@@ -186,6 +189,24 @@ public final class Reconciler implements Readiness {
     }
     scheduler.runChannels(clock.getNowSeconds());
     reconcile();
+  }
+
+  /** Returns whether a work limit has interrupted the daily erasure. */
+  public boolean isErasing() {
+    return erasure.isRunning();
+  }
+
+  /**
+   * Takes the next step of the daily erasure. After a change of the date, a new one replaces it.
+   */
+  public void continueErasure() {
+    runDeferredTasks();
+    if (isReady()
+        && isErasing()
+        && checkedEpoch == Epochs.getOldestLiveEpoch(clock.getConfirmedSeconds())) {
+      erasure.runStep();
+      applyChanges();
+    }
   }
 
   /** Applies the changes. Shared envelopes precede the devices' items, which they can suppress. */

@@ -117,26 +117,10 @@ public record Maintenance(
     receipts.repeatAcknowledgments();
   }
 
-  /** Erases the keys before {@code oldestEpoch}, which commits, unless that has been done. */
-  public void runDailyTasks(int oldestEpoch) {
+  /** Removes the old receipts and the orphaned transmissions. */
+  void removeOldRecords() {
     receipts.removeOld();
     transmissions.removeOrphans();
-
-    if (oldestEpoch == identity.getErasedEpoch()) {
-      return;
-    }
-    for (Channel channel : new ArrayList<>(channels.getListening())) {
-      store.commitIfStagingIsFull();
-      if (channels.callIsolated(channel, false, () -> advanceChannel(channel, oldestEpoch))) {
-        // A crash before the erasure ends must not cancel it.
-        identity.requestErasure();
-      }
-    }
-    if (identity.isErasurePending() && !store.commitAndErase()) {
-      // That flag resumes the erasure once the disk has space.
-      identity.setDeletionPending(true);
-    }
-    identity.finishErasure(oldestEpoch);
   }
 
   /** Such a record may hold a text or a key. Its state is the time at which it was first seen. */
@@ -154,8 +138,8 @@ public record Maintenance(
     }
   }
 
-  /** Returns whether it dropped a key. */
-  private boolean advanceChannel(Channel channel, int oldestEpoch) {
+  /** Drops the channel's keys before {@code oldestEpoch}, and returns whether there were any. */
+  boolean advanceChannel(Channel channel, int oldestEpoch) {
     Session session = channel.getSession();
     long confirmedSeconds = clock.getConfirmedSeconds();
     if (channel instanceof PendingInvitation invitation

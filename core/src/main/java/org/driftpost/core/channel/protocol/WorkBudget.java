@@ -17,6 +17,10 @@ public final class WorkBudget {
     isLimited = true;
   }
 
+  boolean isLimited() {
+    return isLimited;
+  }
+
   public void refill() {
     remainingUnits = UNITS_PER_CALL;
   }

@@ -28,6 +28,7 @@ public final class Identity {
   private byte @Nullable [] publicKey;
   private long incarnation;
   private long restoreSeconds;
+  private int erasureRequestCount;
 
   /**
    * Loads the record. Without one, it stages {@code newKey}, and a restore unless {@code create}.
@@ -114,7 +115,13 @@ public final class Identity {
 
   /** Makes the next daily task erase the replaced and removed records from disk. */
   public void requestErasure() {
+    erasureRequestCount++;
     setFlag(ERASURE_PENDING, true);
+  }
+
+  /** Returns a number that changes with each {@link #requestErasure}. */
+  public int getErasureRequestCount() {
+    return erasureRequestCount;
   }
 
   /** Returns the epoch before which all keys are erased. */

@@ -1,0 +1,112 @@
+package org.driftpost.core.channel.protocol;
+
+import java.util.ArrayDeque;
+import org.driftpost.core.channel.device.Channel;
+import org.driftpost.core.channel.device.Channels;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.store.ErasureResult;
+
+/**
+ * Drops the old keys of every channel, and then erases them from the disk. Under a work limit it
+ * takes several steps. The epoch is stored last, so a crash between two steps repeats all of them.
+ */
+public final class DailyErasure {
+  private static final int CHANNELS_PER_STEP = 1024;
+
+  /** A large store's segment has up to this size, so a step rewrites one or two. */
+  private static final long BYTES_PER_STEP = 2 << 20;
+
+  private static final long NO_POSITION = -1;
+
+  private final Maintenance maintenance;
+  private final ChannelStore store;
+  private final Channels channels;
+  private final Identity identity;
+  private final WorkBudget budget;
+  private ArrayDeque<Channel> remainingChannels = new ArrayDeque<>(0);
+  private boolean isRunning;
+  private int oldestEpoch;
+
+  /** The end of the log once all channels had been saved. */
+  private long logPosition = NO_POSITION;
+
+  /** {@link Identity#getErasureRequestCount} at that time. */
+  private int coveredRequestCount;
+
+  public DailyErasure(Maintenance maintenance, WorkBudget budget) {
+    this.maintenance = maintenance;
+    this.budget = budget;
+    store = maintenance.store();
+    channels = maintenance.channels();
+    identity = maintenance.identity();
+  }
+
+  /** Starts to erase the keys before {@code epoch}, which commits, unless that has been done. */
+  public void startErasure(int epoch) {
+    maintenance.removeOldRecords();
+    oldestEpoch = epoch;
+    logPosition = NO_POSITION;
+    isRunning = epoch != identity.getErasedEpoch();
+    if (isRunning) {
+      remainingChannels = new ArrayDeque<>(channels.getListening());
+      runStep();
+    }
+  }
+
+  public boolean isRunning() {
+    return isRunning;
+  }
+
+  /** Call it only while {@link #isRunning}, and while the epoch of the start is the oldest one. */
+  public void runStep() {
+    dropOldKeys(budget.isLimited() ? CHANNELS_PER_STEP : Integer.MAX_VALUE);
+    if (!remainingChannels.isEmpty()) {
+      return;
+    }
+    remainingChannels = new ArrayDeque<>(0);
+    ErasureResult result = identity.isErasurePending() ? erasePart() : ErasureResult.FINISHED;
+    if (result == ErasureResult.UNFINISHED) {
+      return;
+    }
+    if (result == ErasureResult.NO_DISK_SPACE) {
+      // That flag resumes the erasure once the disk has space.
+      identity.setDeletionPending(true);
+    }
+    isRunning = false;
+    identity.finishErasure(oldestEpoch);
+    if (logPosition != NO_POSITION && coveredRequestCount != identity.getErasureRequestCount()) {
+      // Its body may lie after logPosition, and so waits for the next day.
+      identity.requestErasure();
+    }
+  }
+
+  private void dropOldKeys(int maxChannelCount) {
+    for (int count = 0; count < maxChannelCount && !remainingChannels.isEmpty(); count++) {
+      Channel channel = remainingChannels.remove();
+      // Saving a channel that was removed since the start would store it again.
+      if (channels.getListening().contains(channel)) {
+        store.commitIfStagingIsFull();
+        if (channels.callIsolated(
+            channel, false, () -> maintenance.advanceChannel(channel, oldestEpoch))) {
+          // A crash before the erasure ends must not cancel it.
+          identity.requestErasure();
+        }
+      }
+    }
+  }
+
+  private ErasureResult erasePart() {
+    boolean isFirstPart = logPosition == NO_POSITION;
+    ErasureResult result =
+        store.records.erasePart(
+            isFirstPart ? Long.MAX_VALUE : logPosition,
+            budget.isLimited() ? BYTES_PER_STEP : Long.MAX_VALUE);
+    if (isFirstPart) {
+      // That part has committed the channels.
+      logPosition = store.records.getLogPosition();
+      coveredRequestCount = identity.getErasureRequestCount();
+    }
+    return result;
+  }
+}
