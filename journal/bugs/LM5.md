@@ -13,6 +13,6 @@ The limit is the host's choice, so that a program that calls `runDueTasks` every
 
 **Test.** `BacklogTest.limitedNodeSealsAnOverdueBacklogInParts`
 
-**Not fixed.** The ranking of the expected addresses, the reconciliation at a start and the daily erasure still visit every contact in one call. At 40,000 contacts a ranking takes about 3 s, every 6 h and after each 625 handshakes. It would have to be split by channel, with an index for each part.
+**The other long calls.** The ranking of the expected addresses and the daily erasure also visited every contact in one call. [office-calls.md](../office-calls.md) has their fixes, and what remains.
 
 **Rejected.** No timeout for an envelope that has not left would halve that case's envelopes, but an envelope that no peer takes, as at an address that a lost disk has used, needs that re-send.

@@ -194,12 +194,7 @@ public final class EventLoop implements Closeable {
     try {
       while (!closed) {
         runPendingCalls();
-        long deadlineMillis = runPeriodicTasks();
-        if (node.isReadyForEncounters() || hasRemainingWorkFailed) {
-          deadlineMillis = Math.min(deadlineMillis, pollTransports());
-        } else {
-          deadlineMillis = clock.getMonotonicMillis();
-        }
+        long deadlineMillis = Math.min(runPeriodicTasks(), pollTransports());
         deadlineMillis = Math.min(deadlineMillis, runRemainingWork());
         if (calls.isEmpty()) {
           handleIdle();
@@ -228,10 +223,10 @@ public final class EventLoop implements Closeable {
   /** Returns when the loop must run again. What it has sealed may be due on an open link. */
   private long runRemainingWork() {
     hasRemainingWorkFailed = false;
-    if (!node.hasRemainingWork()) {
-      return Long.MAX_VALUE;
-    }
     try {
+      if (!node.hasRemainingWork()) {
+        return Long.MAX_VALUE;
+      }
       node.runDueTasks();
       return clock.getMonotonicMillis();
     } catch (RuntimeException e) {
@@ -275,6 +270,9 @@ public final class EventLoop implements Closeable {
       long nowMillis = clock.getMonotonicMillis();
       try {
         node.applyNetworkUpdate();
+        if (!hasRemainingWorkFailed && !node.isReadyForEncounters()) {
+          return nowMillis;
+        }
         deadlineMillis = Math.min(deadlineMillis, transport.poll(node, nowMillis));
       } catch (IOException | RuntimeException e) {
         reportFailure(e);
