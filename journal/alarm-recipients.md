@@ -10,7 +10,7 @@ sent an alarm to nobody without a sign, or not to the present team, supervisor o
 | Which office is the present one? | That of the latest card. For cards from before 0.6.0, the one that was heard last | Telling a departed phone: its keys are erased at once, and it may be a thief's |
 | When is a chosen recipient dropped? | When it refuses and has a successor, or its own office names another that answers. A later card only adds that office's successors | At a later card, as in the first version: the card may be for a secondment, whose end nothing reports ([TA1](bugs/TA1.md)). At once: a new channel takes days, and a void card never connects |
 | An earlier office's contacts | They get the alarm, with a warning until the owner removes them or chooses that office itself anew | Trusting each one that is chosen anew ([AR1](bugs/AR1.md)). Clearing the warning at any save: adding one recipient would hide it. Trusting an office that was heard after the later card: it often deletes the row days later, and an idle one is never heard |
-| An alarm whose recipient turns out to be gone | `AlarmForwarder` copies it to the successor, if nobody there has it ([TA5](bugs/TA5.md)) | Letting the former team accept it: a removed phone may be a thief's |
+| An alarm that has reached nobody | `AlarmForwarder` keeps it pending for each present holder of its role ([TA5](bugs/TA5.md), [TV1](bugs/TV1.md)) | Letting the former team accept it: a removed phone may be a thief's |
 | A full team | Takes alarms until the office removes its members, 14 days later. Its next part replaces it once that can be reached | Refusing them like other messages: the notice that closes it can arrive days before the next part |
 | A colleague who later becomes the supervisor | Stays. If no supervisor was known at the choice, the next one is added | Replacing it: the owner may have chosen the person |
 | A choice from 0.5.0, whose supervisor no Bind has marked | The supervisor is added beside an unreachable person of the unsigned log | Replacing that person ([TA6](bugs/TA6.md)). Only warning: a better recipient is known |

@@ -18,6 +18,7 @@ import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.AlarmRecipient;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,105 @@ class AlarmConvergenceTest extends OfficeFixture {
       exchangeAll(2 * SETTLE_HOURS);
       checkAlarms("alarm " + step, true);
     }
+  }
+
+  /**
+   * The office changes the author's team, teammates and supervisor, before and after an alarm,
+   * while envelopes arrive in any order. Former holders of a role then stay offline.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void alarmDuringChangesReachesSomeoneInEachRole(long seed) {
+    createWorkers(seed, false);
+    Worker author = workers.get("w0");
+    List<Worker> colleagues = listColleagues(author);
+
+    for (int step = 0; step < STEP_COUNT / 2; step++) {
+      putRow(author, "Red", selectRandom(colleagues).id);
+      putRow(selectRandom(colleagues), "Red", "");
+      exchangeAll(3 * SETTLE_HOURS);
+      Messenger messenger = author.phone.getMessenger();
+      List<String> names = List.of("Red", author.row.supervisorId());
+      messenger.setAlarmRecipients(List.of());
+      messenger.setAlarmRecipients(
+          names.stream().map(name -> author.phone.getContact(name).id()).toList());
+
+      changeRolesInTransit(author, random.nextInt(3), author.phone);
+      history.add("alarm " + step);
+      long raisedSeconds = clock.getWallMillis() / 1000;
+      for (String name : names) {
+        sendAlarm(author, name, step + name);
+      }
+      // The alarm leaves with the author's first exchange, and may overtake any fact.
+      changeRolesInTransit(author, 1 + random.nextInt(3));
+      List<Worker> team = new ArrayList<>(colleagues);
+      team.removeIf(other -> !other.row.team().equals(author.row.team()));
+      Worker supervisor = workers.get(author.row.supervisorId());
+      TestEndpoint[] offline =
+          colleagues.stream()
+              .filter(other -> other != supervisor && !team.contains(other))
+              .map(other -> other.phone)
+              .toArray(TestEndpoint[]::new);
+      exchangeInAnyOrder(SETTLE_HOURS, offline);
+      exchangeAll(2 * SETTLE_HOURS, offline);
+
+      List<String> texts = new ArrayList<>();
+      for (Worker other : colleagues) {
+        for (ReceivedMessage alarm : other.phone.getMessenger().receive(100, true)) {
+          String text = new String(alarm.text(), UTF_8);
+          if (text.startsWith(String.valueOf(step))) {
+            texts.add(text);
+            assertThat(alarm.createdSeconds()).as("%s", history).isEqualTo(raisedSeconds);
+          }
+        }
+      }
+      assertThat(texts).as("%s", history).contains(step + names.get(1));
+      if (!team.isEmpty()) {
+        assertThat(texts).as("%s", history).contains(step + names.get(0));
+      }
+    }
+  }
+
+  private void changeRolesInTransit(Worker author, int changeCount, TestEndpoint... uninformed) {
+    List<Worker> colleagues = listColleagues(author);
+    for (int change = 0; change < changeCount; change++) {
+      String otherTeam = author.row.team().equals("Red") ? "Blue" : "Red";
+      switch (random.nextInt(4)) {
+        case 0 -> putRow(author, otherTeam, author.row.supervisorId());
+        case 1 -> putRow(author, author.row.team(), selectRandom(colleagues).id);
+        case 2 -> putRow(selectRandom(colleagues), selectRandom(TEAMS), "");
+        default -> {
+          for (Worker other : colleagues) {
+            boolean isTeammate = other.row.team().equals(author.row.team());
+            putRow(other, isTeammate ? otherTeam : author.row.team(), "");
+          }
+        }
+      }
+      List<TestEndpoint> offline = new ArrayList<>(List.of(uninformed));
+      colleagues.stream()
+          .filter(other -> random.nextInt(3) > 0)
+          .forEach(other -> offline.add(other.phone));
+      exchangeInAnyOrder(random.nextInt(4), offline.toArray(TestEndpoint[]::new));
+    }
+  }
+
+  /** In each hour, each endpoint that is online gets a random half of the envelopes. */
+  private void exchangeInAnyOrder(int hourCount, TestEndpoint... offline) {
+    List<TestEndpoint> online = new ArrayList<>(endpoints);
+    online.removeAll(List.of(offline));
+    for (int hour = 0; hour < hourCount; hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      online.forEach(endpoint -> inFlight.addAll(endpoint.takeEnvelopes()));
+      for (TestEndpoint endpoint : online) {
+        endpoint.fetch(inFlight.stream().filter(envelope -> random.nextBoolean()).toList());
+      }
+    }
+  }
+
+  private void putRow(Worker worker, String team, String supervisorId) {
+    worker.row = createRow(worker.id, team, supervisorId);
+    history.add("put " + getOfficeName(worker) + worker.row.toFields());
+    putRows(worker.office, worker.row);
   }
 
   @Test
@@ -244,9 +344,7 @@ class AlarmConvergenceTest extends OfficeFixture {
   private void changeRow(Worker worker) {
     List<String> supervisorIds = new ArrayList<>(List.of(""));
     listColleagues(worker).forEach(other -> supervisorIds.add(other.id));
-    worker.row = createRow(worker.id, selectRandom(TEAMS), selectRandom(supervisorIds));
-    history.add("put " + getOfficeName(worker) + worker.row.toFields());
-    putRows(worker.office, worker.row);
+    putRow(worker, selectRandom(TEAMS), selectRandom(supervisorIds));
   }
 
   private void chooseRecipients(Worker worker) {

@@ -2,19 +2,24 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.contact.AlarmChoices;
 import org.driftpost.core.channel.contact.AlarmRouter;
 import org.driftpost.core.channel.contact.Directory;
 import org.driftpost.core.channel.messenger.StoredMessenger;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.testing.IncompressibleText;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Asha and Bina are in the team Red, Chet is in Blue, and Sita supervises Asha. */
 class AlarmRecipientTest extends OfficeFixture {
@@ -236,6 +241,71 @@ class AlarmRecipientTest extends OfficeFixture {
     settle(sita);
 
     assertThat(chet.receiveAllTexts()).containsExactly("help");
+  }
+
+  @Test
+  void undeliveredAlarmGoesToExchangedTeammates() {
+    chooseRecipients("Red");
+    putRows(north, createRow("Bina", "Blue", ""));
+    settle(asha);
+    sendAlarm("Red");
+    settle(bina);
+
+    putRows(north, createRow("Chet", "Red", ""));
+    settle(bina);
+    settle(bina);
+
+    assertThat(chet.receiveTexts()).containsExactly("help");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undeliveredAlarmReturnsToTheTeamAfterAnUndoneMove(boolean isUndoneFirst) {
+    chooseRecipients("Red");
+    putRows(north, createRow("Asha", "Blue", "sita"));
+    settle(asha);
+    sendAlarm("Red");
+    if (!isUndoneFirst) {
+      settle(chet);
+    }
+
+    putRows(north, createRow("Asha", "Red", "sita"));
+    settle(chet);
+    settle(chet);
+
+    assertThat(bina.receiveTexts()).containsExactly("help");
+  }
+
+  @Test
+  void undeliveredAlarmLeavesASupervisorWhoStaysOnTheStaff() {
+    chooseRecipients("Sita");
+    putRows(north, createRow("Asha", "Red", "chet"));
+    sendAlarm("Sita");
+
+    settle(sita);
+    settle(sita);
+
+    assertThat(chet.receiveTexts()).containsExactly("help");
+  }
+
+  @Test
+  void longestForwardedAlarmKeepsItsTimeAndPosition() {
+    chooseRecipients("Red", "Sita");
+    putRows(north, createRow("Asha", "Blue", "chet"));
+    settle(asha);
+    long raisedSeconds = clock.getWallMillis() / 1000;
+    Alarm alarm = new Alarm(Alarm.Coordinates.fromDegrees(27.7, 85.3));
+    byte[] text = IncompressibleText.createString(Messenger.MAX_MESSAGE_BYTES).getBytes(UTF_8);
+    for (String name : List.of("Red", "Sita")) {
+      asha.getMessenger().sendAlarm(name, text, Messenger.DEFAULT_TTL_SECONDS, null, alarm);
+    }
+
+    exchangeAll(50, asha);
+    settle(sita);
+
+    assertThat(chet.getMessenger().receive(10))
+        .extracting(ReceivedMessage::createdSeconds, ReceivedMessage::alarm)
+        .containsExactly(tuple(raisedSeconds, alarm), tuple(raisedSeconds, alarm));
   }
 
   @Test

@@ -56,22 +56,22 @@ public final class AlarmRouter {
   }
 
   /**
-   * Returns the present recipients that have taken over the role of {@code conversationId} and
-   * accept an alarm, if it is gone itself; and otherwise none.
+   * Returns the present recipients that accept an alarm and have the role of {@code
+   * conversationId}, which may be one of them.
    */
-  public List<Long> listReplacementIds(long conversationId) {
-    if (directory.isRemoved(conversationId) || directory.acceptsAlarm(conversationId)) {
+  public List<Long> listRoleHolderIds(long conversationId) {
+    if (directory.isRemoved(conversationId)) {
       return List.of();
+    }
+    GroupRecord group = directory.groups().find(conversationId);
+    if (group != null && group.isClosed && directory.acceptsAlarm(conversationId)) {
+      // A full team's next part has the same members, who would get the alarm twice.
+      return List.of(conversationId);
     }
     // A later office's successor has had its own copy, so the choice follows the latest card.
     Choice choice = new Choice(conversationId, stored.officeIds().size(), Role.UNKNOWN);
     List<Long> ids = listIds(resolveChoice(choice));
-    List<Long> presentIds = listIds(listTargets());
-    if (ids.contains(conversationId) && !presentIds.contains(conversationId)) {
-      // It is no recipient, and no fact shows that it had the role of one.
-      return List.of();
-    }
-    ids.retainAll(presentIds);
+    ids.retainAll(listIds(listTargets()));
     ids.removeIf(id -> !directory.acceptsAlarm(id));
     return ids;
   }

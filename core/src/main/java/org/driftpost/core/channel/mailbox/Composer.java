@@ -17,7 +17,6 @@ import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
-import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.MessageHeader;
 import org.driftpost.core.channel.wire.TeamOrder;
@@ -53,6 +52,29 @@ record Composer(
       @Nullable String idempotencyKey,
       boolean urgent,
       @Nullable Alarm alarm) {
+    return send(id, text, ttlSeconds, idempotencyKey, urgent, alarm, clock.getWallSeconds());
+  }
+
+  /** Sends the text and position of {@code alarm} to another conversation, under its own time. */
+  void copyAlarm(OutboxEntry alarm, long id) {
+    send(
+        id,
+        alarm.readText(store),
+        (int) alarm.getLatest().getTtlSeconds(),
+        null,
+        true,
+        alarm.getAlarm(),
+        Math.min(alarm.getHeader().writtenSeconds(), clock.getWallSeconds()));
+  }
+
+  private long send(
+      long id,
+      byte[] text,
+      int ttlSeconds,
+      @Nullable String idempotencyKey,
+      boolean urgent,
+      @Nullable Alarm alarm,
+      long writtenSeconds) {
     Kind kind = directory.getKind(id);
     directory.checkWritable(id, alarm != null);
     GroupHead head = kind == Kind.PRIVATE ? null : directory.getHead(id);
@@ -68,14 +90,14 @@ record Composer(
       throw state.createUrgentRefusal(clock.getNowSeconds());
     }
 
-    OutboxEntry.Header header = createHeader(id, head, text);
-    long nowSeconds = header.writtenSeconds();
+    OutboxEntry.Header header = createHeader(id, head, text, writtenSeconds);
+    long nowSeconds = Math.max(writtenSeconds, clock.getWallSeconds());
     Attempt attempt =
         new Attempt(
             header.id(),
             header.position(),
             nowSeconds,
-            nowSeconds + ttlSeconds,
+            Math.min(nowSeconds + ttlSeconds, writtenSeconds + MessageHeader.MAX_AGE_SECONDS),
             isFlooded,
             head,
             null);
@@ -95,28 +117,27 @@ record Composer(
   }
 
   /** Takes the message's position, which fixes its identity and its order. */
-  private OutboxEntry.Header createHeader(long id, @Nullable GroupHead head, byte[] text) {
-    long nowSeconds = clock.getWallSeconds();
+  private OutboxEntry.Header createHeader(long id, @Nullable GroupHead head, byte[] text, long writtenSeconds) {
     long orderKey;
     SendStream stream = null;
     GroupOption group = null;
     if (head == null) {
       stream = directory.getStream(id);
-      orderKey = stream.takeOrderKey(outbox.getLatestKey(id), nowSeconds);
+      orderKey = stream.takeOrderKey(outbox.getLatestKey(id), writtenSeconds);
       directory.saveStream(id);
     } else if (directory.getKind(id) == Kind.LIST) {
       stream = orders.getStream(id);
-      orderKey = stream.takeOrderKey(orders.getLatestKey(id), nowSeconds);
+      orderKey = stream.takeOrderKey(orders.getLatestKey(id), writtenSeconds);
       orders.save(id, orderKey);
     } else {
-      orderKey = takeTeamKey(id, orders.getLatestKey(id), nowSeconds);
-      int offset = TeamOrder.computeOffset(orderKey, nowSeconds);
+      orderKey = takeTeamKey(id, orders.getLatestKey(id), writtenSeconds);
+      int offset = TeamOrder.computeOffset(orderKey, writtenSeconds);
       group = new GroupOption(directory.getBindHash(id), 0, offset);
     }
 
     long streamId = stream == null ? 0 : stream.getId();
     int sequence = stream == null ? 0 : stream.getLastSequence();
-    long messageId = MessageHeader.computeId(streamId, sequence, group, nowSeconds, text);
+    long messageId = MessageHeader.computeId(streamId, sequence, group, writtenSeconds, text);
     return new OutboxEntry.Header(
         // A receipt has only 32 bits of the ID. Packets state an ID that is not derived.
         outbox.isIdAvailable(messageId) ? messageId : drawId(),
@@ -124,7 +145,7 @@ record Composer(
         streamId,
         sequence,
         orderKey,
-        nowSeconds,
+        writtenSeconds,
         state.takeListNumber(),
         OutboxEntry.ALWAYS_RECOGNIZED,
         true);
@@ -147,9 +168,22 @@ record Composer(
       List<Attempt> attempts = entry.getAttempts();
       return attempts.get(attempts.indexOf(row.getAttempt()) + 1).id();
     }
-    long nowSeconds = clock.getWallSeconds();
-    Progress progress = outbox.computeProgress(entry, nowSeconds);
-    List<Recipient> recipients = checkResend(progress);
+    Progress progress = outbox.computeProgress(entry, clock.getWallSeconds());
+    return addAttempt(progress, checkResend(progress), ttlSeconds, false);
+  }
+
+  /**
+   * Resends a team's alarm to all present {@code members}, also to those who have joined since. The
+   * ID stays, so nobody gets it twice.
+   */
+  void readdressAlarm(Progress progress, List<Recipient> members) {
+    addAttempt(progress, members, 0, true);
+  }
+
+  private long addAttempt(
+      Progress progress, List<Recipient> recipients, int ttlSeconds, boolean replacesAudience) {
+    OutboxEntry entry = progress.entry();
+    long nowSeconds = progress.nowSeconds();
     long id = directory.resolveAlias(entry.getConversationId());
     Kind kind = directory.getKind(id);
     byte[] text = entry.readText(store);
@@ -179,13 +213,17 @@ record Composer(
             state.takeListNumber(),
             nowSeconds,
             expirySeconds,
-            (isAlarm || previous.urgent())
-                && state.tryTakeAllowance(isAlarm, clock.getNowSeconds()),
+            // One charge covers all members for as long as the alarm is pending.
+            (replacesAudience && previous.urgent() && progress.isPending())
+                || ((isAlarm || previous.urgent())
+                    && state.tryTakeAllowance(isAlarm, clock.getNowSeconds())),
             entry.isToGroup() ? directory.getHead(id) : null,
             null);
     markDue(entry);
     entry.addAttempt(attempt, progress.getState());
-    if (entry.isToGroup()) {
+    if (replacesAudience) {
+      entry.setAudience(entry.getLatestHead());
+    } else if (entry.isToGroup()) {
       recipients.forEach(
           member -> entry.getDeliveries().add(createSlot(member), Deliveries.ADDRESSED));
     }
@@ -232,8 +270,7 @@ record Composer(
     if (!needsResend(progress)) {
       throw new RefusedException("already_sent", "the message is pending or delivered");
     }
-    long ageSeconds = progress.nowSeconds() - entry.getHeader().writtenSeconds();
-    if (ageSeconds > (long) Messenger.MAX_RESEND_DAYS * Epochs.EPOCH_SECONDS) {
+    if (entry.isTooOldToResend(progress.nowSeconds())) {
       throw new RefusedException(
           "resend_too_late",
           "the message is over "

@@ -162,6 +162,7 @@ public final class Mailbox implements Reconcilable {
   @Override
   public void reconcileDevice(long deviceId) {
     receiver.releaseHeld(deviceId);
+    alarmForwarder.markDue();
   }
 
   @Override

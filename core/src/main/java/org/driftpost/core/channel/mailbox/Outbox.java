@@ -119,6 +119,7 @@ final class Outbox implements MessageHistory {
   private long copyBytes;
 
   private long failedScanSeconds;
+  private int alarmChangeCount;
 
   Outbox(
       ChannelStore store,
@@ -238,6 +239,11 @@ final class Outbox implements MessageHistory {
     List<OutboxEntry> entries = new ArrayList<>(alarms);
     entries.sort(ORDER);
     return entries;
+  }
+
+  /** Returns a number that grows whenever an alarm's flags or deliveries change. */
+  int getAlarmChangeCount() {
+    return alarmChangeCount;
   }
 
   List<OutboxEntry> listVoided(long conversationId) {
@@ -385,7 +391,7 @@ final class Outbox implements MessageHistory {
 
   /**
    * A refused message stays until it expires, because its entry is the only report of the loss. So
-   * does a delivered alarm, until a person has acknowledged it.
+   * does an alarm that is not cancelled, until a person has acknowledged it.
    */
   private @Nullable Progress findRetainedProgress(OutboxEntry entry, long seconds) {
     if (!entry.isListed()
@@ -399,7 +405,8 @@ final class Outbox implements MessageHistory {
     return progress.isPending()
             || progress.countRefusals() > 0
             || entry.awaitsOwner()
-            || (entry.isOpenAlarm() && progress.countDelivered() > 0)
+            || (entry.isOpenAlarm()
+                && (progress.countDelivered() > 0 || !entry.hasAnyFlag(OutboxEntry.STOPPED)))
         ? progress
         : null;
   }
@@ -427,6 +434,7 @@ final class Outbox implements MessageHistory {
       }
     }
     entry.saveState(store, hasSlots);
+    alarmChangeCount += entry.getAlarm() == null ? 0 : 1;
     if (!hasSlots || deliveries.isBodyOutdated()) {
       unsaved.add(entry);
     } else {
