@@ -117,7 +117,8 @@ record Composer(
   }
 
   /** Takes the message's position, which fixes its identity and its order. */
-  private OutboxEntry.Header createHeader(long id, @Nullable GroupHead head, byte[] text, long writtenSeconds) {
+  private OutboxEntry.Header createHeader(
+      long id, @Nullable GroupHead head, byte[] text, long writtenSeconds) {
     long orderKey;
     SendStream stream = null;
     GroupOption group = null;
