@@ -1,16 +1,29 @@
-# TA8, TA11: two cases of a second card (open)
+# TA8, TA11, RE1: a phone that had scanned two workers' cards could connect as the wrong one
 
-**Found by.** The tester of the fix of [PG121](PG121.md), which causes both.
+**Found by.** The tester of the fix of [PG121](PG121.md), which caused all three; RE1 by reading the code for their fix.
 
-**TA8.** A worker scans their own card, a neighbour's, and their own again, after the first handshake has left. The phone has erased that handshake, so the office answers the third scan with `invitation_used`. The worker needs a new card.
+| ID | Scans | Symptom |
+|---|---|---|
+| TA8 | The own card, a neighbour's, and the own again | `invitation_used`, since the phone had erased the handshake that used it |
+| TA11 | A neighbour's, and the own, with an office on 0.5.0 | The office took the phone for the neighbour, in both directions |
+| RE1 | A neighbour's, and a void one | The same with any office: after a day, the phone's probe connected it in the neighbour's row. A probe that overtook the own card also kept the office from following that |
 
-| Option | Why not yet |
+**Cause.** A phone that gives up a card cannot know whether its message 1 has arrived. It then took any channel to the office for that of its latest card.
+
+**Fix.** An office ends message 2 with the tag of the row that the phone has after that handshake. A phone that has given up another worker's card connects only by a message 2 with its present card's tag.
+Until then it sends only alarms and urgent messages, sends no probe, and answers no pair handshake. If it is back at its first card and that is rejected, it starts a pair handshake, which the same tag decides.
+
+| Option | Why not |
 |---|---|
-| Suspend the first handshake, and resume it at the third scan | A new state, which the scheduler and the address table must both respect |
+| Suspend the first handshake, and resume it at the third scan | The neighbour's message 1 can arrive before the confirmation, and the office then moves the phone |
 | Derive the ephemeral key from the card, so that message 1 repeats | Its payload differs, and would reuse a nonce |
+| The office keeps a card's secret until its use is confirmed | Every late copy of the first message 1 would be a new use |
+| The phone compares the subject of its own Bind | Messages overtake that fact, a worker without a group has none, and a former member gets its stale one |
+| The card states the office's release | Cards are printed weeks earlier |
 
-**TA11.** An office with 0.5.0 does not follow the later card. It shows that card's worker as `reconnect_requested`, and takes the phone for the first card's. No card or answer says which release the office has, so the upgrade steps put offices before phones.
+**Cost.** 4 bytes in an office's message 2. After a second worker's card, messages to the office wait for one round trip; an alarm does not, and may arrive under the neighbour's name.
+An office with 0.5.0 states no tag, so such a phone refuses it also if the first card was void, and must be wiped, as a phone with 0.5.0 must. In TA8 the phone shows `invitation_used` for one round trip.
 
-The fix of PG121 stays: a void or used card is far more common than either, and cost a wipe.
+**What remains.** A restored office answers a card from its backup by a reset, which has no tag. Refusing that would leave both ends on one root key with no handshake to repeat.
 
-**Test.** `CardTest.ownCardWorksAgainAfterANeighboursHasReplacedIt` is expected to fail.
+**Test.** `CardTest`, in which six cases fail without the fix, and real nodes with an office on 0.5.0.

@@ -1,14 +1,17 @@
 package org.driftpost.core.channel;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.channel.api.Alarm;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.device.ReceiveChain;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone that first scans a used, a void or a neighbour's card. */
 class CardTest extends OfficeFixture {
@@ -89,19 +92,115 @@ class CardTest extends OfficeFixture {
     assertEachIsItself(asha, bina);
   }
 
-  @Test
-  @ExpectedToFail(value = "journal/bugs/TA8.md", withExceptions = AssertionError.class)
-  void ownCardWorksAgainAfterANeighboursHasReplacedIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownCardWorksAgainAfterANeighboursHasReplacedIt(boolean meetsOffice) {
     putRows(north, createRow("Asha", "Red", ""), createRow("Bina", "Blue", ""));
     String ownCard = getWorker(north, "bina").card();
     TestEndpoint bina = scanCard(createPhone(), north, "bina");
     north.fetch(bina.takeEnvelopes());
-
     scanCard(bina, north, "asha");
+
     bina.getMessenger().acceptInvitation("", ownCard);
+    bina.restart();
+    if (meetsOffice) {
+      meetAll();
+    }
+    exchangeAll(2 * SETTLE_HOURS);
+    TestEndpoint asha = scanCard(createPhone(), north, "asha");
+    settle();
+
+    assertThat(describeContacts(bina)).containsExactlyInAnyOrder("All", "Blue", "North");
+    assertEachIsItself(asha, bina);
+    putRows(north, createRow("Chet", "Red", ""));
+    assertRefused("card_other_worker", () -> scanCard(bina, north, "chet"));
+  }
+
+  /** The office has taken the phone for Asha's, and the next card changes nothing there. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void phoneDoesNotConnectAsTheNeighbourAfterAVoidOrUsedCard(boolean isVoid) {
+    putRows(north, createRow("Asha", "Red", ""), createRow("Bina", "Blue", ""));
+    String badCard = getWorker(north, "bina").card();
+    if (isVoid) {
+      north.getMessenger().replaceContact("Bina");
+    } else {
+      scanCard(createPhone(), north, "bina");
+      settle();
+    }
+    TestEndpoint bina = scanCard(createPhone(), north, "asha");
+    north.fetch(bina.takeEnvelopes());
+    north.send("Asha", "for Asha");
+
+    bina.getMessenger().acceptInvitation("", badCard);
+    bina.send("North", "bina");
     exchangeAll(4 * SETTLE_HOURS);
 
-    assertThat(describeContacts(bina)).contains("North");
+    assertThat(bina.receiveTexts()).isEmpty();
+    assertThat(north.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void ownCardCorrectsANeighboursCardAfterADayInTransit() {
+    putRows(north, createRow("Asha", "Red", ""), createRow("Bina", "Blue", ""));
+    TestEndpoint bina = scanCard(createPhone(), north, "asha");
+    north.fetch(bina.takeEnvelopes());
+    scanCard(bina, north, "bina");
+    List<byte[]> delayed = bina.takeEnvelopes();
+    clock.advanceSeconds(25 * HOUR_SECONDS);
+    // Only a probe overtakes the delayed message 1.
+    north.fetch(
+        listEnvelopesFor(north, bina.takeEnvelopes()).stream()
+            .filter(envelope -> north.getInternals().isOnChain(ReceiveChain.Kind.PAIR, envelope))
+            .toList());
+
+    inFlight.addAll(delayed);
+    settle();
+    TestEndpoint asha = scanCard(createPhone(), north, "asha");
+    settle();
+
+    assertEachIsItself(asha, bina);
+  }
+
+  /** An office with release 0.5.0 follows no later card, and here the later card's clock is off. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void phoneRefusesTheReplyOfAnOfficeThatKeepsTheNeighboursRow(boolean meetsOffice) {
+    putRows(north, createRow("Asha", "Red", ""), createRow("Bina", "Blue", ""));
+    TestEndpoint bina = scanCard(createPhone(), north, "asha");
+    north.fetch(bina.takeEnvelopes());
+    north.send("Asha", "for Asha");
+    // As for a clock that is set back, the office takes the next handshake for the earlier one.
+    north.getInternals().getZones("Asha").ignorePacketsBefore(clock.getWallMillis() / 1000 + 7200);
+
+    scanCard(bina, north, "bina");
+    bina.send("North", "bina");
+    if (meetsOffice) {
+      meetAll();
+    }
+    exchangeAll(2 * SETTLE_HOURS);
+
+    assertThat(bina.receiveTexts()).isEmpty();
+    assertThat(north.receiveTexts()).isEmpty();
+    assertThat(describeContacts(bina)).containsExactly("North INVITATION_USED");
+  }
+
+  @Test
+  void alarmDoesNotWaitForTheAnswerToASecondCard() {
+    putRows(north, createRow("Asha", "Red", ""), createRow("Bina", "Blue", ""));
+    TestEndpoint bina = scanCard(createPhone(), north, "asha");
+    scanCard(bina, north, "bina");
+
+    bina.getMessenger()
+        .sendAlarm(
+            "North",
+            "help".getBytes(UTF_8),
+            Messenger.DEFAULT_TTL_SECONDS,
+            null,
+            Alarm.WITHOUT_POSITION);
+    north.fetch(bina.takeEnvelopes());
+
+    assertThat(describeInbox(north)).containsExactly("Bina: help");
   }
 
   @ParameterizedTest

@@ -66,7 +66,11 @@ record ContactBinder(
   @Nullable PendingInvitation findRejectedInvitation(ContactRecord contact) {
     PendingInvitation invitation = findInvitation(contact, State.REJECTED);
     Device device = invitation == null ? null : invitation.findDevice();
-    return device == null || device.hasKeys() || device.hasAcceptedInvitation() ? null : invitation;
+    return device == null
+            || (device.hasKeys() && device.getCardChange() == null)
+            || device.hasAcceptedInvitation()
+        ? null
+        : invitation;
   }
 
   /** Follows the contact's invitations that have ended, and saves. */
@@ -89,8 +93,7 @@ record ContactBinder(
         if (contact.deviceId == 0
             && (invitation.isFromBackup()
                 || rules.isExcludedSince(contact, device.getId())
-                || (!invitation.replacesUnconfirmedUse()
-                    && rules.isOtherWorkersDevice(contact, device.getId())))) {
+                || isOtherWorkersUse(contact, invitation, device.getId()))) {
           askAboutClaimant(contact, invitation, device.getId());
         } else {
           releaseFromOtherRows(contact, device.getId());
@@ -105,6 +108,11 @@ record ContactBinder(
         contacts.save(contact);
       }
     }
+  }
+
+  /** Returns whether the device that has used the worker's card stays another worker's. */
+  boolean isOtherWorkersUse(ContactRecord worker, PendingInvitation card, long deviceId) {
+    return !card.replacesUnconfirmedUse() && rules.isOtherWorkersDevice(worker, deviceId);
   }
 
   /**

@@ -37,6 +37,7 @@ public record ContactCommands(
     DeviceRules rules,
     GroupSigner signer,
     ContactBinder binder,
+    CardChanges cardChanges,
     MemberContacts memberContacts,
     Directory directory,
     GroupCommands groupCommands,
@@ -149,7 +150,14 @@ public record ContactCommands(
               + "', which is still connecting; remove that contact to use this one instead");
     }
     String name = contacts.checkName(typedName, known);
+    CardSuffix suffix = CardSuffix.parse(uri);
+    Device.CardChange cardChange =
+        suffix == null ? null : cardChanges.computeChange(device, suffix.workerTag());
     ContactRecord contact = known != null ? known : groupCommands.createContact(name);
+    if (device != null && cardChange != null) {
+      device.setCardChange(cardChange);
+      devices.save(device);
+    }
     // Anyone can forge an invitation, so the name must lead to no other channel before the answer.
     boolean takesEffectAtOnce = known == null || device == null || !device.hasKeys();
     if (takesEffectAtOnce && (known == null || known.deviceId == deviceId)) {
@@ -159,7 +167,6 @@ public record ContactCommands(
       contact.deviceId = deviceId;
       contact.introducerId = 0;
     }
-    CardSuffix suffix = CardSuffix.parse(uri);
     if (suffix != null) {
       forgetPendingCards(deviceId, contact);
     }

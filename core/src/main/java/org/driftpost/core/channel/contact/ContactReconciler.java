@@ -21,6 +21,7 @@ record ContactReconciler(
     GroupStore groups,
     DeviceRules rules,
     ContactBinder binder,
+    CardChanges cardChanges,
     FactSender sender,
     FactReceiver receiver,
     MemberContacts memberContacts,
@@ -56,6 +57,7 @@ record ContactReconciler(
     ContactRecord marked = contacts.find(contactId);
     if (marked != null) {
       binder.mergeDepartedRow(marked);
+      cardChanges.reconcileContact(marked);
       binder.reconcileInvitations(marked);
     }
     ContactRecord contact = contacts.find(contactId);

@@ -32,7 +32,8 @@ record KeyRules(
   KeyPolicy getNeededPolicy(long deviceId) {
     KeyPolicy policy = KeyPolicy.ERASE;
     for (ContactRecord contact : rules.contacts().listByDevice(deviceId)) {
-      if (contact.isAccepted() && binder.findRejectedInvitation(contact) == null) {
+      if (contact.isAccepted()
+          && (binder.findRejectedInvitation(contact) == null || hasRepeatedCard(deviceId))) {
         if (!rules.isHeld(contact)) {
           return KeyPolicy.CONNECT;
         }
@@ -67,6 +68,13 @@ record KeyRules(
             ? isMember || hasRecentLeave
             : isMember && hasRecentLeave && team.getMembership() == Membership.LEFT)
         && team.isReachable(member);
+  }
+
+  /** This node may itself have used the rejected card, and a pair handshake then connects it. */
+  private boolean hasRepeatedCard(long officeId) {
+    Device office = devices.find(officeId);
+    Device.CardChange change = office == null ? null : office.getCardChange();
+    return change != null && change.firstTag() == change.requiredTag();
   }
 
   /** Only the private messages of a device that has used an invitation from a backup wait. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -47,6 +48,7 @@ public final class Channels {
   private final DueSet timers = new DueSet();
   private final ArrayDeque<Channel> rekeyed = new ArrayDeque<>(0);
   private int keyVersion;
+  private ToIntFunction<Channel> workerTagLookup = channel -> 0;
 
   /** Loads the devices and the invitations. */
   public Channels(ChannelStore store, Changes changes, Suspensions suspensions) {
@@ -192,6 +194,15 @@ public final class Channels {
   }
 
   /** Records a change that the packages above can see. */
+  /** {@code lookup} returns the tag of the row that an office gives the channel's peer, or 0. */
+  public void setWorkerTagLookup(ToIntFunction<Channel> lookup) {
+    workerTagLookup = lookup;
+  }
+
+  int findWorkerTag(Channel channel) {
+    return workerTagLookup.applyAsInt(channel);
+  }
+
   public void markStatus(Channel channel) {
     Device device = channel.findDevice();
     if (device != null) {

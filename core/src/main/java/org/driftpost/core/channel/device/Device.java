@@ -30,6 +30,15 @@ public final class Device extends Channel {
   /** A pair handshake that needs the owner's consent. */
   public record ReconnectRequest(long sessionId, int zone, boolean isDeclined) {}
 
+  /**
+   * This node has given up one worker's card of that office for another's, so the office may have
+   * bound it to either row.
+   *
+   * @param firstTag the worker tag of the first card
+   * @param requiredTag that of the present card, which the office's message 2 must state
+   */
+  public record CardChange(int firstTag, int requiredTag) {}
+
   /** After this time without an answer, a device counts as silent. */
   public static final int SILENCE_SECONDS = 7 * Epochs.EPOCH_SECONDS;
 
@@ -41,6 +50,7 @@ public final class Device extends Channel {
   private static final int REQUEST_DECLINED = 16;
   private static final int HAS_SERIALS = 32;
   private static final int HAS_TEXT_TABLE = 64;
+  private static final int HAS_CARD_CHANGE = 128;
   private static final int MAX_REMEMBERED_HANDSHAKE_COUNT = 8;
 
   private final byte[] key;
@@ -68,6 +78,7 @@ public final class Device extends Channel {
   private long restoreNoticeSeconds;
   private int textTableId = NetworkTable.NO_ID;
   private @Nullable ReconnectRequest reconnectRequest;
+  private @Nullable CardChange cardChange;
 
   /** The latest handshakes that this node answered, and whose sessions it has ended. */
   private long[] abandonedSessionIds = Fields.NO_LONGS;
@@ -285,6 +296,15 @@ public final class Device extends Channel {
     reconnectRequest = request;
   }
 
+  /** Returns null unless the office has yet to state that it has this node in the right row. */
+  public @Nullable CardChange getCardChange() {
+    return cardChange;
+  }
+
+  public void setCardChange(@Nullable CardChange change) {
+    cardChange = change;
+  }
+
   public boolean hasAbandonedSession(long sessionId) {
     return org.bouncycastle.util.Arrays.contains(abandonedSessionIds, sessionId);
   }
@@ -333,6 +353,7 @@ public final class Device extends Channel {
             | (hasErasedKeys ? KEYS_ERASED : 0)
             | (sessionSerial != 0 || peerSessionSerial != 0 ? HAS_SERIALS : 0)
             | (textTableId != NetworkTable.NO_ID ? HAS_TEXT_TABLE : 0)
+            | (cardChange != null ? HAS_CARD_CHANGE : 0)
             | (request != null ? HAS_REQUEST : 0)
             | (request != null && request.isDeclined() ? REQUEST_DECLINED : 0);
     sendStream.encode(output.put((byte) VERSION).put((byte) flags).put(key));
@@ -345,6 +366,9 @@ public final class Device extends Channel {
     }
     if (request != null) {
       output.putLong(request.sessionId()).putShort((short) request.zone());
+    }
+    if (cardChange != null) {
+      output.putInt(cardChange.firstTag()).putInt(cardChange.requiredTag());
     }
     Fields.putLongList(output, abandonedSessionIds);
     Fields.putLongList(output, futureProbeHashes);
@@ -373,6 +397,9 @@ public final class Device extends Channel {
       device.reconnectRequest =
           new ReconnectRequest(
               input.getLong(), Fields.getUnsignedShort(input), (flags & REQUEST_DECLINED) != 0);
+    }
+    if ((flags & HAS_CARD_CHANGE) != 0) {
+      device.cardChange = new CardChange(input.getInt(), input.getInt());
     }
     device.abandonedSessionIds = Fields.getLongList(input);
     device.futureProbeHashes = Fields.getLongList(input);

@@ -123,6 +123,7 @@ public record Devices(
     for (Device device : list()) {
       if (device.getSession().receiveChains.isEmpty()
           && device.invitations.isEmpty()
+          && device.getCardChange() == null
           && !isNamed.test(device.getId())) {
         channels.remove(device);
         identity.requestErasure();

@@ -261,7 +261,7 @@ public record Handshaker(
       startRecovery(session);
       return;
     }
-    byte[] message = noise.writeMessage(Fields.encode(describeSelf(session)::encode));
+    byte[] message = noise.writeMessage(Fields.encode(output -> encodeReply(session, output)));
     enterFinalState(
         session,
         Session.State.ANSWERED,
@@ -273,6 +273,14 @@ public record Handshaker(
     queueHandshake(
         session,
         new PendingHandshake(ReceiveChain.Kind.REPLY, sessionId, replyChain, message, new byte[0]));
+  }
+
+  private void encodeReply(Session session, ByteBuffer output) {
+    describeSelf(session).encode(output);
+    int workerTag = channels.findWorkerTag(session.channel);
+    if (workerTag != 0) {
+      output.putInt(workerTag);
+    }
   }
 
   /** The payload of an authentic message 1. */
@@ -329,12 +337,34 @@ public record Handshaker(
     return early;
   }
 
+  /** Returns whether it is an authentic message 2 without a {@link Device.CardChange}'s tag. */
+  public boolean lacksRequiredTag(Session session, PendingHandshake handshake, Packet packet) {
+    Device.CardChange change = getDevice(session).getCardChange();
+    if (change == null) {
+      return false;
+    }
+    byte[] payload = replayInitiation(session, handshake).readMessage(packet.body());
+    int offset = SenderState.ENCODED_BYTES;
+    return payload != null
+        && (payload.length < offset + Integer.BYTES
+            || ByteBuffer.wrap(payload).getInt(offset) != change.requiredTag());
+  }
+
+  /** Returns the initiator's Noise state after message 1. */
+  private static NoiseHandshake replayInitiation(Session session, PendingHandshake handshake) {
+    NoiseHandshake noise = HandshakeKeys.createInitiator(session, handshake.initiatorSecrets);
+    noise.writeMessage(getInitiationPayload(handshake));
+    return noise;
+  }
+
+  private static byte[] getInitiationPayload(PendingHandshake handshake) {
+    byte[] secrets = handshake.initiatorSecrets;
+    return Arrays.copyOfRange(secrets, 2 * Fields.KEY_BYTES, secrets.length);
+  }
+
   /** Returns false if {@code packet} holds no authentic message 2 of {@code handshake}. */
   public boolean completeHandshake(Session session, PendingHandshake handshake, Packet packet) {
-    byte[] secrets = handshake.initiatorSecrets;
-    NoiseHandshake noise = HandshakeKeys.createInitiator(session, secrets);
-    byte[] initiation = Arrays.copyOfRange(secrets, 2 * Fields.KEY_BYTES, secrets.length);
-    noise.writeMessage(initiation);
+    NoiseHandshake noise = replayInitiation(session, handshake);
     byte[] payload = noise.readMessage(packet.body());
     if (payload == null) {
       return false;
@@ -352,7 +382,7 @@ public record Handshaker(
       queueHandshake(session, recovery);
     } else {
       session.handshakes.clear();
-      int firstEpoch = Initiation.decode(initiation).firstEpoch();
+      int firstEpoch = Initiation.decode(getInitiationPayload(handshake)).firstEpoch();
       enterFinalState(
           session,
           Session.State.ESTABLISHED,

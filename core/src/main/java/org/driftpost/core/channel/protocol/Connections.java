@@ -163,8 +163,11 @@ public record Connections(
       // A reset's serial is the time of its start.
       return session.recovery.getOwnId().serial() + PROBE_DELAY_SECONDS;
     }
-    // The inviter may not listen for its invitation, and yet have keys with this node.
-    return channel.equals(device) || channel.getUnansweredSinceSeconds() == 0
+    // The inviter may not listen for its invitation, and yet have keys with this node. An office
+    // that such a probe reaches before a later card no longer follows that card.
+    return channel.equals(device)
+            || channel.getUnansweredSinceSeconds() == 0
+            || device.getCardChange() != null
         ? Epochs.NEVER
         : channel.getUnansweredSinceSeconds() + FIRST_PROBE_DELAY_SECONDS;
   }
@@ -206,7 +209,8 @@ public record Connections(
     boolean isProbe = packet.body().length == Long.BYTES;
     if (packet.kind() != Packet.Kind.HANDSHAKE
         || Zones.getHome(senderZones) == Zones.NONE
-        || (isProbe && !registerProbe(device, packet))) {
+        // Only a message 2 states the worker's row.
+        || (isProbe ? !registerProbe(device, packet) : device.getCardChange() != null)) {
       return false;
     }
     long sessionId = HandshakeKeys.getSessionId(packet.body());

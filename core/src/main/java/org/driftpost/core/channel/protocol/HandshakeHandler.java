@@ -179,7 +179,7 @@ public record HandshakeHandler(
     return false;
   }
 
-  /** Ends the first handshake, because someone else has used its invitation. */
+  /** Ends the first handshake: someone else has used its invitation, or its card does not count. */
   public void rejectInvitation(Channel channel) {
     if (channel instanceof PendingInvitation invitation) {
       invitations.finish(invitation, PendingInvitation.State.REJECTED);
@@ -189,9 +189,16 @@ public record HandshakeHandler(
   private boolean handleReply(ReceiveChain chain, Packet packet) {
     Session session = chain.getChannel().getSession();
     PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.INVITATION);
+    if (pending != null && pending.sessionId != chain.sessionId) {
+      pending = null;
+    }
+    if (pending != null && handshaker.lacksRequiredTag(session, pending, packet)) {
+      rejectInvitation(chain.getChannel());
+      return false;
+    }
     // Without a pending handshake it is a repeat: the peer awaits a packet on the final chain.
     boolean isApplied =
-        (pending != null && pending.sessionId == chain.sessionId)
+        pending != null
             ? handshaker.completeHandshake(session, pending, packet)
             : (session.getState() == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId));
     if (isApplied) {

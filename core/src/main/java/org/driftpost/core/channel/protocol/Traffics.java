@@ -26,11 +26,11 @@ public final class Traffics {
   }
 
   void forEachDue(Device device, BiConsumer<Traffic, Item> visitor) {
-    forEachCollected((traffic, items) -> traffic.collectDue(device, items), visitor);
+    forEachCollected(device, (traffic, items) -> traffic.collectDue(device, items), visitor);
   }
 
   void forEachCovered(Device device, BiConsumer<Traffic, Item> visitor) {
-    forEachCollected((traffic, items) -> traffic.collectCovered(device, items), visitor);
+    forEachCollected(device, (traffic, items) -> traffic.collectCovered(device, items), visitor);
   }
 
   /** Returns whether a shared envelope holds a message that the device has not acknowledged. */
@@ -41,11 +41,11 @@ public final class Traffics {
   }
 
   private void forEachCollected(
-      BiConsumer<Traffic, List<Item>> collector, BiConsumer<Traffic, Item> visitor) {
+      Device device, BiConsumer<Traffic, List<Item>> collector, BiConsumer<Traffic, Item> visitor) {
     for (Traffic traffic : all) {
       List<Item> items = new ArrayList<>(0);
       collector.accept(traffic, items);
-      items.removeIf(item -> isSuspended(traffic, item));
+      items.removeIf(item -> isWithheld(device, traffic, item));
       items.forEach(item -> visitor.accept(traffic, item));
     }
   }
@@ -53,15 +53,17 @@ public final class Traffics {
   @Nullable DueItem findDue(Device device, long itemId) {
     for (Traffic traffic : all) {
       Item item = traffic.findDue(device, itemId);
-      if (item != null && !isSuspended(traffic, item)) {
+      if (item != null && !isWithheld(device, traffic, item)) {
         return new DueItem(traffic, item);
       }
     }
     return null;
   }
 
-  private boolean isSuspended(Traffic traffic, Item item) {
-    return !suspensions.isEmpty() && suspensions.isSuspended(traffic.getGroupId(item.id()));
+  /** An office that may take this node for another worker gets only what cannot wait. */
+  private boolean isWithheld(Device device, Traffic traffic, Item item) {
+    return (device.getCardChange() != null && item.kind() != Item.Kind.URGENT_MESSAGE)
+        || (!suspensions.isEmpty() && suspensions.isSuspended(traffic.getGroupId(item.id())));
   }
 
   /** Runs {@code task} so that a bug in it suspends the item's group, if it has one. */
