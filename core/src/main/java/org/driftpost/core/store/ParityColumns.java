@@ -27,6 +27,11 @@ final class ParityColumns {
   /** The share of its width by which each segment is shifted in a diagonal, in thousandths. */
   private static final int SEGMENT_SHIFT_PER_MILLE = 618;
 
+  /** For each thread, one row of the widest layout. */
+  private static final ThreadLocal<byte[]> ROWS =
+      ThreadLocal.withInitial(
+          () -> new byte[Layout.DIAGONAL.getWidth(SpaceBudget.BLOCK_BYTES + SpaceBudget.SECTOR_BYTES)]);
+
   final Layout layout;
   final byte[] bytes;
 
@@ -46,11 +51,14 @@ final class ParityColumns {
 
   /** Adds or removes the first {@code length} of {@code source}, which are at {@code offset}. */
   void addBytes(Segment segment, int offset, byte[] source, int length) {
+    byte[] row = ROWS.get();
     int column = getColumn(segment, offset);
     for (int done = 0; done < length; column = 0) {
       int count = Math.min(length - done, bytes.length - column);
-      for (int i = 0; i < count; i++) {
-        bytes[column + i] ^= source[done + i];
+      // A compiler vectorizes the loop only if both arrays have the same index.
+      System.arraycopy(source, done, row, column, count);
+      for (int i = column; i < column + count; i++) {
+        bytes[i] ^= row[i];
       }
       done += count;
     }
