@@ -71,11 +71,11 @@ public final class CacheItem {
     Pack.shortToBigEndian((short) CacheLog.computeChecksum(buffer, offset, end), buffer, end);
   }
 
-  /** Returns whether {@code buffer} starts with an item of {@code length} and its checksum. */
-  static boolean isIntact(byte[] buffer, int length) {
-    return getLength(buffer[0]) == length
-        && Pack.bigEndianToShort(buffer, length)
-            == (short) CacheLog.computeChecksum(buffer, 0, length);
+  /** Returns whether an item of {@code length} and its checksum are at {@code offset}. */
+  static boolean isIntact(byte[] buffer, int offset, int length) {
+    return getLength(buffer[offset]) == length
+        && Pack.bigEndianToShort(buffer, offset + length)
+            == (short) CacheLog.computeChecksum(buffer, offset, offset + length);
   }
 
   static int getVaccineExpiryHour(byte[] buffer, int offset) {

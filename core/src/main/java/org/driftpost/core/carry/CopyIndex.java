@@ -104,6 +104,10 @@ public final class CopyIndex {
     return size;
   }
 
+  boolean holdsVaccines() {
+    return holdsVaccines;
+  }
+
   /** Returns the disk space of the cache copies. */
   public long getCacheBytes() {
     return cacheBytes;

@@ -1,5 +1,6 @@
 package org.driftpost.core.carry;
 
+import org.driftpost.core.platform.FileRanges;
 import com.carrotsearch.hppc.ObjectLongHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -88,6 +89,11 @@ public final class SharedStorage extends ForwardingStorage {
     // A failed call may have appended a prefix, so the size errs on the large side.
     setSize(name, sizes.get(name) + length);
     super.append(name, source, offset, length);
+  }
+
+  @Override
+  public void readRanges(FileRanges ranges, byte[] target) throws IOException {
+    delegate.readRanges(ranges, target);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.driftpost.core.encounter;
 
+import org.driftpost.core.carry.BatchReader;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongFloatHashMap;
 import java.nio.ByteBuffer;
@@ -35,6 +36,7 @@ final class OfferSender {
   private final Forwarding forwarding;
   private final RecordBuilder cached;
   private final RecordBuilder counted;
+  private final BatchReader reader;
   private final int pipelineCount;
   private final LinkHistory history;
 
@@ -68,6 +70,7 @@ final class OfferSender {
     LinkProperties link = session.link();
     cached = new RecordBuilder(RecordKind.COPIES, link);
     counted = new RecordBuilder(RecordKind.BATCH, link);
+    reader = new BatchReader(node.copies(), Batch.COPY_PREFIX_BYTES);
     pipelineCount = 1 + (int) (link.bytesPerSecond() * PIPELINE_SECONDS / MEAN_COPY_BYTES);
     nextOfferCount = forwarding.getListing().firstOfferCount();
     padding = roundNumber == 0 && forwarding.getListing().isPadded();
@@ -202,9 +205,11 @@ final class OfferSender {
   /** Returns the next record of handoffs or of cache copies. */
   byte @Nullable [] pollCopies() {
     boolean progressing = true;
-    while (progressing && !cached.isFull() && !counted.isFull()) {
-      progressing = hasWantedCopy() && addCopy(queue.peekWanted());
-    }
+    do {
+      while (progressing && !cached.isFull() && !counted.isFull()) {
+        progressing = hasWantedCopy() && addCopy(queue.peekWanted());
+      }
+    } while (!cached.tryFinishReads(reader));
     byte[] batch = counted.poll();
     if (batch != null) {
       giver.handleBatchSent();
@@ -229,7 +234,7 @@ final class OfferSender {
     int prefixBytes = givenCount > 0 ? Batch.HANDOFF_PREFIX_BYTES : Batch.COPY_PREFIX_BYTES;
     byte[] buffer = record.getBuffer();
     int offset = record.getSize() + prefixBytes;
-    int length = slot == CopyIndex.ABSENT ? 0 : node.copies().read(index, slot, buffer, offset);
+    int length = slot == CopyIndex.ABSENT ? 0 : reader.scheduleRead(index, slot, buffer, offset);
     queue.handleSent(position, length);
     if (length == 0) {
       return true;

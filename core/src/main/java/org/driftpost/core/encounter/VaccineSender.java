@@ -1,9 +1,9 @@
 package org.driftpost.core.encounter;
 
+import org.driftpost.core.carry.BatchReader;
 import com.carrotsearch.hppc.LongArrayDeque;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.List;
-import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -25,6 +25,7 @@ final class VaccineSender {
   private final CopyStore copies;
   private final List<Label> labels;
   private final RecordBuilder record;
+  private final BatchReader reader;
   private final LongHashSet matchedAddresses = new LongHashSet();
   private final LongArrayDeque pendingAddresses = new LongArrayDeque();
   private final long maxCount;
@@ -34,6 +35,7 @@ final class VaccineSender {
     this.copies = copies;
     this.labels = labels;
     record = new RecordBuilder(RecordKind.VACCINES, link);
+    reader = new BatchReader(copies, 0);
     maxCount = payloadBudgetBytes / BUDGET_DIVISOR / Vaccine.BYTES;
   }
 
@@ -72,24 +74,22 @@ final class VaccineSender {
     if (pendingAddresses.isEmpty()) {
       return null;
     }
-    byte[] item = new byte[CacheItem.VACCINE_BYTES];
-    while (!pendingAddresses.isEmpty() && !record.isFull()) {
-      if (readVaccine(pendingAddresses.removeFirst(), item)) {
-        System.arraycopy(item, 1, record.getBuffer(), record.getSize(), Vaccine.BYTES);
-        record.addBytes(Vaccine.BYTES);
+    do {
+      while (!pendingAddresses.isEmpty() && !record.isFull()) {
+        scheduleVaccine(pendingAddresses.removeFirst());
       }
-    }
+    } while (!record.tryFinishReads(reader));
     return record.poll();
   }
 
-  private boolean readVaccine(long address, byte[] item) {
+  private void scheduleVaccine(long address) {
     for (Label label : labels) {
       CopyIndex index = copies.getVaccines(label);
       int slot = index.find(address);
       if (slot != CopyIndex.ABSENT) {
-        return copies.read(index, slot, item, 0) > 0;
+        record.addBytes(reader.scheduleRead(index, slot, record.getBuffer(), record.getSize()));
+        return;
       }
     }
-    return false;
   }
 }

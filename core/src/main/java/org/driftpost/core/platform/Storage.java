@@ -24,6 +24,17 @@ public interface Storage {
   /** Reads exactly {@code length} bytes at {@code position}. */
   void read(String name, long position, byte[] target, int offset, int length) throws IOException;
 
+  /**
+   * Reads the concatenation of {@code ranges} to the start of {@code target}. A storage may overlap
+   * the reads. {@link ForwardingStorage} does not forward this, since a decorator may change what
+   * {@link #read} returns.
+   */
+  default void readRanges(FileRanges ranges, byte[] target) throws IOException {
+    for (int i = 0; i < ranges.getSize(); i++) {
+      read(ranges.getName(i), ranges.getPosition(i), target, ranges.getOffset(i), ranges.getLength(i));
+    }
+  }
+
   void truncate(String name, long size) throws IOException;
 
   void sync(String name) throws IOException;

@@ -73,6 +73,12 @@ final class ChunkList {
     }
   }
 
+  /** Loads the byte at {@code position} if it is in memory, and returns a meaningless value. */
+  int prefetchByte(int position) {
+    int chunk = position < size ? chunks.get(position / CHUNK_BYTES) : -1;
+    return chunk < 0 ? 0 : memory.getSlab(chunk).get(getSlabOffset(chunk) + position % CHUNK_BYTES);
+  }
+
   /** {@code newSize} is at most the size. */
   void truncate(int newSize) {
     // The next append needs the last extent in memory.

@@ -24,7 +24,7 @@ public final class SharedItems {
 
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
   private static final int STRIPE_BITS = 8;
-  private static final int ABSENT = -1;
+  static final int ABSENT = -1;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
@@ -93,11 +93,32 @@ public final class SharedItems {
       AtomicLongArray entries = getStripe(references[i]).entries;
       references[i] = (int) entries.getAcquire(references[i] & (entries.length() - 1));
     }
+    return table.pages[0] == null ? 0 : prefetchContent(references, count);
+  }
+
+  /** Loads the first {@code count} items, of which any may be absent; the result is meaningless. */
+  int prefetchContent(int[] references, int count) {
+    PageTable current = table;
     int sum = 0;
-    for (int i = 0; i < count && table.pages[0] != null; i++) {
-      byte[] page = getPage(references[i]);
-      int offset = getCountOffset(references[i]);
-      sum += page[offset] + page[offset + getLength(references[i])];
+    for (int i = 0; i < count; i++) {
+      int reference = references[i];
+      if (reference != ABSENT) {
+        byte[] page = current.pages[reference >>> SLOT_BITS];
+        int slotBytes = getSlotBytes(current.itemLengths[reference >>> SLOT_BITS]);
+        int first = (reference & SLOT_MASK) * slotBytes;
+        // Four loads reach each line of most items, and a loop's end would be mispredicted.
+        int step = (slotBytes - 1) / 3;
+        sum += page[first] + page[first + step] + page[first + 2 * step] + page[first + slotBytes - 1];
+      }
+    }
+    return sum;
+  }
+
+  /** As {@link #prefetchContent}, for the reference counts alone. */
+  int prefetchCounts(int[] references, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += references[i] == ABSENT ? 0 : getPage(references[i])[getCountOffset(references[i])];
     }
     return sum;
   }

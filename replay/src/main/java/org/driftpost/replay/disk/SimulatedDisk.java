@@ -1,5 +1,6 @@
 package org.driftpost.replay.disk;
 
+import org.driftpost.core.platform.FileRanges;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,6 +29,10 @@ public final class SimulatedDisk implements Storage {
 
   private long usedBytes;
   private long peakBytes;
+
+  /** Never read: it keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
 
   public SimulatedDisk(ChunkPool pool) {
     this.pool = pool;
@@ -86,12 +91,35 @@ public final class SimulatedDisk implements Storage {
   @Override
   public void read(String name, long position, byte[] target, int offset, int length)
       throws IOException {
-    SimulatedFile file = getFile(name);
-    if (position < 0 || position + length > file.size) {
-      throw new EOFException(
-          "%s has %d bytes; cannot read %d at %d".formatted(name, file.size, length, position));
+    getFile(name, position, length).read(position, target, offset, length);
+  }
+
+  /** An item takes three dependent cache misses, so each has a loop in which they overlap. */
+  @Override
+  public void readRanges(FileRanges ranges, byte[] target) throws IOException {
+    SimulatedFile[] rangeFiles = new SimulatedFile[ranges.getSize()];
+    for (int i = 0; i < rangeFiles.length; i++) {
+      rangeFiles[i] = getFile(ranges.getName(i), ranges.getPosition(i), ranges.getLength(i));
     }
-    file.read(position, target, offset, length);
+    int[] references = new int[rangeFiles.length];
+    for (int i = 0; i < rangeFiles.length; i++) {
+      references[i] = rangeFiles[i].prefetchSeekPoint(ranges.getPosition(i));
+    }
+    for (int i = 0; i < rangeFiles.length; i++) {
+      prefetchedSum += rangeFiles[i].tokens.prefetchByte(references[i]);
+    }
+    for (int i = 0; i < rangeFiles.length; i++) {
+      references[i] = rangeFiles[i].findItem(ranges.getPosition(i), ranges.getLength(i));
+    }
+    SharedItems items = getItems();
+    prefetchedSum += items.prefetchContent(references, references.length);
+    for (int i = 0; i < rangeFiles.length; i++) {
+      if (references[i] == SharedItems.ABSENT) {
+        rangeFiles[i].read(ranges.getPosition(i), target, ranges.getOffset(i), ranges.getLength(i));
+      } else {
+        items.read(references[i], 0, target, ranges.getOffset(i), ranges.getLength(i));
+      }
+    }
   }
 
   @Override
@@ -188,6 +216,15 @@ public final class SimulatedDisk implements Storage {
             file.truncate(0);
           }
         });
+  }
+
+  private SimulatedFile getFile(String name, long position, int length) throws IOException {
+    SimulatedFile file = getFile(name);
+    if (position < 0 || position + length > file.size) {
+      throw new EOFException(
+          "%s has %d bytes; cannot read %d at %d".formatted(name, file.size, length, position));
+    }
+    return file;
   }
 
   private SimulatedFile getFile(String name) throws NoSuchFileException {

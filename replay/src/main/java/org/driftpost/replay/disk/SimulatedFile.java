@@ -13,6 +13,9 @@ import org.driftpost.core.carry.SharedStorage;
 final class SimulatedFile {
   private static final int PREFETCHED_COUNT = 64;
 
+  /** A shorter read uses only a part of the tokens that it loads. */
+  private static final int MIN_PREFETCHED_BYTES = 4096;
+
   // In docs/protocol/store.md, a body follows its type (1 byte), length (3) and state (8).
   private static final int ENVELOPE_TYPE_CODE = 4;
   private static final int TYPE_TO_BODY_BYTES = 12;
@@ -137,16 +140,37 @@ final class SimulatedFile {
       return;
     }
     int start = (int) position;
-    int end = start + length;
     int first = seekPoints.findPoint(start);
-    TokenBuffer buffer =
-        TokenBuffer.load(
-            tokens, getTokenOffset(first), getTokenOffset(seekPoints.findPoint(end - 1) + 1));
+    TokenBuffer buffer = loadTokens(first, start + length);
     ArraySink sink =
         new ArraySink(items, start - seekPoints.getPosition(first), target, offset, length);
     while (!sink.isFull()) {
-      buffer.decodeNext(sink);
+      int tokenCount = length < MIN_PREFETCHED_BYTES ? 1 : buffer.prefetchItems(items);
+      for (int i = 0; i < tokenCount; i++) {
+        buffer.decodeNext(sink);
+      }
     }
+  }
+
+  /** Returns the offset of the tokens from which a read at {@code position} would start. */
+  int prefetchSeekPoint(int position) {
+    return position < size ? seekPoints.getTokenOffset(seekPoints.findPoint(position)) : 0;
+  }
+
+  /** Returns the item that is exactly this range of the file, or {@link SharedItems#ABSENT}. */
+  int findItem(int position, int length) {
+    if (length == 0) {
+      return SharedItems.ABSENT;
+    }
+    int first = seekPoints.findPoint(position);
+    return loadTokens(first, position + 1)
+        .findItem(items, position - seekPoints.getPosition(first), length);
+  }
+
+  /** Loads the tokens from the seek point {@code first} until the file position {@code end}. */
+  private TokenBuffer loadTokens(int first, int end) {
+    return TokenBuffer.load(
+        tokens, getTokenOffset(first), getTokenOffset(seekPoints.findPoint(end - 1) + 1));
   }
 
   void writeContent(ContentSink sink) {

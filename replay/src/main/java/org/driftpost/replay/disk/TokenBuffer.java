@@ -33,6 +33,13 @@ final class TokenBuffer {
   int size;
   private int nextOffset;
 
+  /** As many items as stay in the level 1 cache. A literal is {@link SharedItems#ABSENT}. */
+  private final int[] references = new int[64];
+
+  /** Never read: it keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
+
   private TokenBuffer() {}
 
   /** Returns the calling thread's buffer, emptied. */
@@ -89,13 +96,46 @@ final class TokenBuffer {
     }
   }
 
+  /** Returns the item of {@code length} that follows {@code skippedBytes} of content, if any. */
+  int findItem(SharedItems items, int skippedBytes, int length) {
+    int remainingBytes = skippedBytes;
+    while (remainingBytes > 0 && hasNext()) {
+      int token = readToken();
+      remainingBytes -= token >= 0 ? items.getLength(token) : -token;
+    }
+    int token = remainingBytes == 0 ? readToken() : -1;
+    return token >= 0 && items.getLength(token) == length ? token : SharedItems.ABSENT;
+  }
+
+  /** Prefetches the items among the next few tokens, and returns the number of those tokens. */
+  int prefetchItems(SharedItems items) {
+    int startOffset = nextOffset;
+    int count = readReferences();
+    nextOffset = startOffset;
+    prefetchedSum += items.prefetchContent(references, count);
+    return count;
+  }
+
   void releaseItems(SharedItems items) {
     while (hasNext()) {
-      int token = readToken();
-      if (token >= 0) {
-        items.release(token);
+      int count = readReferences();
+      // An atomic update waits for its own cache miss.
+      prefetchedSum += items.prefetchCounts(references, count);
+      for (int i = 0; i < count; i++) {
+        if (references[i] != SharedItems.ABSENT) {
+          items.release(references[i]);
+        }
       }
     }
+  }
+
+  /** Fills {@link #references} from the next tokens, and returns their number. */
+  private int readReferences() {
+    int count = 0;
+    while (count < references.length && hasNext()) {
+      references[count++] = Math.max(SharedItems.ABSENT, readToken());
+    }
+    return count;
   }
 
   /** Skips the next token with its literal, and returns the reference or the negated length. */

@@ -1,5 +1,6 @@
 package org.driftpost.replay.engine;
 
+import org.driftpost.core.platform.FileRanges;
 import java.io.IOException;
 import org.driftpost.core.platform.ForwardingStorage;
 import org.driftpost.core.platform.Storage;
@@ -17,6 +18,11 @@ final class MeteredStorage extends ForwardingStorage {
   public void append(String name, byte[] source, int offset, int length) throws IOException {
     log.addUsage(Usage.APPENDED_BYTES, length);
     super.append(name, source, offset, length);
+  }
+
+  @Override
+  public void readRanges(FileRanges ranges, byte[] target) throws IOException {
+    delegate.readRanges(ranges, target);
   }
 
   @Override

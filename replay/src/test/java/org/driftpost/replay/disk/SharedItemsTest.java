@@ -1,5 +1,8 @@
 package org.driftpost.replay.disk;
 
+import org.driftpost.core.platform.FileRanges;
+import java.io.EOFException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -59,6 +62,39 @@ class SharedItemsTest {
           9,
           seed ->
               compareWithArray(pool, FILE_NAMES.get(seed % FILE_NAMES.size()), new Random(seed)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, Long.MAX_VALUE})
+  void rangesHaveTheAppendedBytesWhetherOrNotTheyAreWholeItems(long memoryBytes)
+      throws IOException {
+    Random random = new Random(1);
+    ByteBuffer content = ByteBuffer.allocate(STORED_ENVELOPE_COUNT * CacheItem.MAX_STORED_BYTES);
+    int[] offsets = new int[STORED_ENVELOPE_COUNT + 1];
+    for (int seed = 0; seed < STORED_ENVELOPE_COUNT; seed++) {
+      byte[] envelope = createEnvelope(seed);
+      content.put(random.nextBoolean() ? envelope : CacheItem.createVaccine(envelope, 1, seed));
+      offsets[seed + 1] = content.putShort((short) seed).position();
+    }
+    try (ChunkPool pool = new ChunkPool(memoryBytes, directory)) {
+      SimulatedDisk disk = new SimulatedDisk(pool);
+      FILE_NAMES.forEach(name -> disk.append(name, content.array(), 0, content.position()));
+      FileRanges ranges = new FileRanges();
+      ByteBuffer expected = ByteBuffer.allocate(content.capacity());
+      for (int item = 0; item < STORED_ENVELOPE_COUNT; item += 1 + random.nextInt(3)) {
+        int start = offsets[item] + (random.nextInt(8) == 0 ? 1 : 0);
+        int length = offsets[item + 1] - start - (random.nextInt(8) == 0 ? 1 : 0);
+        ranges.addRange(FILE_NAMES.get(random.nextInt(FILE_NAMES.size())), start, length);
+        expected.put(content.array(), start, length);
+      }
+      ranges.addRange("cache-1.log", content.position(), 0);
+      byte[] actual = new byte[expected.capacity()];
+      disk.readRanges(ranges, actual);
+      assertThat(Arrays.mismatch(actual, expected.array())).isEqualTo(-1);
+
+      ranges.addRange("cache-1.log", content.position(), 1);
+      assertThatThrownBy(() -> disk.readRanges(ranges, actual)).isInstanceOf(EOFException.class);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.driftpost.core.encounter.wire;
 
+import org.driftpost.core.carry.BatchReader;
 import java.util.Arrays;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.link.Link;
@@ -41,6 +42,13 @@ public final class RecordBuilder {
   /** Includes the {@code length} bytes that the caller has written. */
   public void addBytes(int length) {
     size += length;
+  }
+
+  /** Completes the items that {@code reader} has scheduled; returns false if it removed any. */
+  public boolean tryFinishReads(BatchReader reader) {
+    int removedBytes = reader.finishReads(buffer, size);
+    size -= removedBytes;
+    return removedBytes == 0;
   }
 
   /** Returns the record, or null if it has no item, and empties the builder. */
