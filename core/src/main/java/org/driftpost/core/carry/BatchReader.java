@@ -1,8 +1,8 @@
 package org.driftpost.core.carry;
 
-import java.io.IOException;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

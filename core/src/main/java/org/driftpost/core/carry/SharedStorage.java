@@ -1,12 +1,12 @@
 package org.driftpost.core.carry;
 
-import org.driftpost.core.platform.FileRanges;
 import com.carrotsearch.hppc.ObjectLongHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.FileRanges;
 import org.driftpost.core.platform.ForwardingStorage;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;

@@ -1,10 +1,10 @@
 package org.driftpost.core.encounter;
 
-import org.driftpost.core.carry.BatchReader;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongFloatHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.driftpost.core.carry.BatchReader;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.carry.Label;

@@ -1,9 +1,9 @@
 package org.driftpost.core.encounter;
 
-import org.driftpost.core.carry.BatchReader;
 import com.carrotsearch.hppc.LongArrayDeque;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.List;
+import org.driftpost.core.carry.BatchReader;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;

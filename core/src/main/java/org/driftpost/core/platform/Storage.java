@@ -31,7 +31,12 @@ public interface Storage {
    */
   default void readRanges(FileRanges ranges, byte[] target) throws IOException {
     for (int i = 0; i < ranges.getSize(); i++) {
-      read(ranges.getName(i), ranges.getPosition(i), target, ranges.getOffset(i), ranges.getLength(i));
+      read(
+          ranges.getName(i),
+          ranges.getPosition(i),
+          target,
+          ranges.getOffset(i),
+          ranges.getLength(i));
     }
   }
 

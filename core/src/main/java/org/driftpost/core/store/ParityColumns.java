@@ -30,7 +30,9 @@ final class ParityColumns {
   /** For each thread, one row of the widest layout. */
   private static final ThreadLocal<byte[]> ROWS =
       ThreadLocal.withInitial(
-          () -> new byte[Layout.DIAGONAL.getWidth(SpaceBudget.BLOCK_BYTES + SpaceBudget.SECTOR_BYTES)]);
+          () ->
+              new byte
+                  [Layout.DIAGONAL.getWidth(SpaceBudget.BLOCK_BYTES + SpaceBudget.SECTOR_BYTES)]);
 
   final Layout layout;
   final byte[] bytes;

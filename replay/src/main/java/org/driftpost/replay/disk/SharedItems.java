@@ -108,7 +108,8 @@ public final class SharedItems {
         int first = (reference & SLOT_MASK) * slotBytes;
         // Four loads reach each line of most items, and a loop's end would be mispredicted.
         int step = (slotBytes - 1) / 3;
-        sum += page[first] + page[first + step] + page[first + 2 * step] + page[first + slotBytes - 1];
+        sum +=
+            page[first] + page[first + step] + page[first + 2 * step] + page[first + slotBytes - 1];
       }
     }
     return sum;

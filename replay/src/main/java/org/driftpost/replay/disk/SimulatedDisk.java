@@ -1,6 +1,5 @@
 package org.driftpost.replay.disk;
 
-import org.driftpost.core.platform.FileRanges;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.platform.FileRanges;
 import org.driftpost.core.platform.Storage;
 
 /**

@@ -1,7 +1,7 @@
 package org.driftpost.replay.engine;
 
-import org.driftpost.core.platform.FileRanges;
 import java.io.IOException;
+import org.driftpost.core.platform.FileRanges;
 import org.driftpost.core.platform.ForwardingStorage;
 import org.driftpost.core.platform.Storage;
 

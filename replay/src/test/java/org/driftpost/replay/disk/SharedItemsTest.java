@@ -1,10 +1,9 @@
 package org.driftpost.replay.disk;
 
-import org.driftpost.core.platform.FileRanges;
-import java.io.EOFException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -17,6 +16,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.platform.FileRanges;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;

@@ -1,7 +1,7 @@
 package org.driftpost.core.encounter.wire;
 
-import org.driftpost.core.carry.BatchReader;
 import java.util.Arrays;
+import org.driftpost.core.carry.BatchReader;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
