@@ -1,13 +1,17 @@
 package org.driftpost.replay.disk;
 
+import org.jspecify.annotations.Nullable;
+import org.bouncycastle.util.Pack;
 import static org.driftpost.replay.disk.ChunkPool.CHUNK_BYTES;
-import static org.driftpost.replay.disk.MemoryChunks.getSlabOffset;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 
 /** A growing sequence of bytes in the chunks of a pool. Not thread-safe. */
 final class ChunkList {
+  /** About the tokens of envelopes between two seek points. */
+  private static final int PREFETCHED_BYTES = 40;
+
   private final MemoryChunks memory;
   private final SpillFile spill;
 
@@ -35,7 +39,7 @@ final class ChunkList {
       }
       int chunk = chunks.get(chunks.size() - 1);
       int count = Math.min(length - copied, CHUNK_BYTES - chunkOffset);
-      memory.getSlab(chunk).put(getSlabOffset(chunk) + chunkOffset, source, offset + copied, count);
+      memory.getSlab(chunk).put(MemoryChunks.getSlabOffset(chunk) + chunkOffset, source, offset + copied, count);
       copied += count;
       size = Math.addExact(size, count);
     }
@@ -65,7 +69,7 @@ final class ChunkList {
       int unitOffset = (position + copied) & (unitBytes - 1);
       int count = Math.min(length - copied, unitBytes - unitOffset);
       if (chunk >= 0) {
-        memory.getSlab(chunk).get(getSlabOffset(chunk) + unitOffset, target, copied, count);
+        memory.getSlab(chunk).get(MemoryChunks.getSlabOffset(chunk) + unitOffset, target, copied, count);
       } else {
         spill.read(~chunk, unitOffset, ByteBuffer.wrap(target).slice(copied, count));
       }
@@ -73,10 +77,32 @@ final class ChunkList {
     }
   }
 
-  /** Loads the byte at {@code position} if it is in memory, and returns a meaningless value. */
-  int prefetchByte(int position) {
-    int chunk = position < size ? chunks.get(position / CHUNK_BYTES) : -1;
-    return chunk < 0 ? 0 : memory.getSlab(chunk).get(getSlabOffset(chunk) + position % CHUNK_BYTES);
+  /** Returns the buffer that has the byte at {@code position}, or null if that has spilled. */
+  @Nullable ByteBuffer findSlab(int position) {
+    int chunk = chunks.get(position / CHUNK_BYTES);
+    return chunk < 0 ? null : memory.getSlab(chunk);
+  }
+
+  /** Returns the index of {@code position} in the result of {@link #findSlab}. */
+  int getSlabOffset(int position) {
+    return MemoryChunks.getSlabOffset(chunks.get(position / CHUNK_BYTES)) + position % CHUNK_BYTES;
+  }
+
+  /** Returns the little-endian word at {@code position}, padded with zeros beyond the size. */
+  int readInt(int position) {
+    byte[] bytes = new byte[Integer.BYTES];
+    read(position, bytes, Math.min(bytes.length, size - position));
+    return Pack.littleEndianToInt(bytes, 0);
+  }
+
+  /** Loads the first tokens from {@code position}, and returns a meaningless value. */
+  int prefetchBytes(int position) {
+    return prefetchByte(position) + prefetchByte(position + PREFETCHED_BYTES);
+  }
+
+  private int prefetchByte(int position) {
+    ByteBuffer slab = position < size ? findSlab(position) : null;
+    return slab == null ? 0 : slab.get(getSlabOffset(position));
   }
 
   /** {@code newSize} is at most the size. */

@@ -1,5 +1,6 @@
 package org.driftpost.replay.disk;
 
+import java.nio.ByteOrder;
 import static org.driftpost.replay.disk.ChunkPool.CHUNK_BYTES;
 
 import com.carrotsearch.hppc.IntStack;
@@ -58,7 +59,7 @@ final class MemoryChunks {
     chunkCount = 0;
   }
 
-  /** Returns the buffer that holds {@code chunk}. It is shared, so use absolute access only. */
+  /** Returns the little-endian buffer that holds {@code chunk}. It is shared, so use absolute access only. */
   ByteBuffer getSlab(int chunk) {
     return slabs[chunk / CHUNKS_PER_SLAB];
   }
@@ -73,7 +74,7 @@ final class MemoryChunks {
       if (slabs.length == MAX_SLAB_COUNT) {
         throw new IOException("the limit is " + (long) MAX_SLAB_COUNT * SLAB_BYTES + " bytes");
       }
-      grown[slabs.length] = emptyFile.map(FileChannel.MapMode.PRIVATE, 0, SLAB_BYTES);
+      grown[slabs.length] = emptyFile.map(FileChannel.MapMode.PRIVATE, 0, SLAB_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     } catch (IOException e) {
       throw new UncheckedIOException(
           "cannot allocate memory for the simulated disks; lower --memory: " + e.getMessage(), e);

@@ -106,7 +106,7 @@ public final class SimulatedDisk implements Storage {
       references[i] = rangeFiles[i].prefetchSeekPoint(ranges.getPosition(i));
     }
     for (int i = 0; i < rangeFiles.length; i++) {
-      prefetchedSum += rangeFiles[i].tokens.prefetchByte(references[i]);
+      prefetchedSum += rangeFiles[i].tokens.prefetchBytes(references[i]);
     }
     for (int i = 0; i < rangeFiles.length; i++) {
       references[i] = rangeFiles[i].findItem(ranges.getPosition(i), ranges.getLength(i));

@@ -1,5 +1,6 @@
 package org.driftpost.replay.disk;
 
+import java.nio.ByteBuffer;
 import static org.driftpost.replay.disk.TokenBuffer.MAX_LITERAL_BYTES;
 
 import org.driftpost.core.carry.CacheItem;
@@ -12,9 +13,6 @@ import org.driftpost.core.carry.SharedStorage;
  */
 final class SimulatedFile {
   private static final int PREFETCHED_COUNT = 64;
-
-  /** A shorter read uses only a part of the tokens that it loads. */
-  private static final int MIN_PREFETCHED_BYTES = 4096;
 
   // In docs/protocol/store.md, a body follows its type (1 byte), length (3) and state (8).
   private static final int ENVELOPE_TYPE_CODE = 4;
@@ -140,15 +138,15 @@ final class SimulatedFile {
       return;
     }
     int start = (int) position;
+    int end = start + length;
     int first = seekPoints.findPoint(start);
-    TokenBuffer buffer = loadTokens(first, start + length);
+    TokenBuffer buffer =
+        TokenBuffer.load(
+            tokens, getTokenOffset(first), getTokenOffset(seekPoints.findPoint(end - 1) + 1));
     ArraySink sink =
         new ArraySink(items, start - seekPoints.getPosition(first), target, offset, length);
     while (!sink.isFull()) {
-      int tokenCount = length < MIN_PREFETCHED_BYTES ? 1 : buffer.prefetchItems(items);
-      for (int i = 0; i < tokenCount; i++) {
-        buffer.decodeNext(sink);
-      }
+      buffer.decodeNext(sink);
     }
   }
 
@@ -162,15 +160,31 @@ final class SimulatedFile {
     if (length == 0) {
       return SharedItems.ABSENT;
     }
-    int first = seekPoints.findPoint(position);
-    return loadTokens(first, position + 1)
-        .findItem(items, position - seekPoints.getPosition(first), length);
-  }
-
-  /** Loads the tokens from the seek point {@code first} until the file position {@code end}. */
-  private TokenBuffer loadTokens(int first, int end) {
-    return TokenBuffer.load(
-        tokens, getTokenOffset(first), getTokenOffset(seekPoints.findPoint(end - 1) + 1));
+    int point = seekPoints.findPoint(position);
+    int offset = seekPoints.getTokenOffset(point);
+    int skippedBytes = position - seekPoints.getPosition(point);
+    // The tokens are decoded where they are, since copying so few bytes takes longer.
+    ByteBuffer slab;
+    while (offset < tokens.size && (slab = tokens.findSlab(offset)) != null) {
+      int slabStart = tokens.getSlabOffset(offset) - offset;
+      int chunkEnd = (offset | (ChunkPool.CHUNK_BYTES - 1)) + 1;
+      while (offset < chunkEnd) {
+        int word =
+            offset + Integer.BYTES <= chunkEnd
+                ? slab.getInt(slabStart + offset)
+                : tokens.readInt(offset);
+        int token = TokenBuffer.decodeToken(word);
+        int contentBytes = token >= 0 ? items.getLength(token) : -token;
+        if (skippedBytes < contentBytes) {
+          return skippedBytes == 0 && token >= 0 && contentBytes == length
+              ? token
+              : SharedItems.ABSENT;
+        }
+        skippedBytes -= contentBytes;
+        offset += TokenBuffer.getTokenBytes(word);
+      }
+    }
+    return SharedItems.ABSENT;
   }
 
   void writeContent(ContentSink sink) {

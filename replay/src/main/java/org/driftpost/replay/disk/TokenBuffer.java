@@ -96,26 +96,6 @@ final class TokenBuffer {
     }
   }
 
-  /** Returns the item of {@code length} that follows {@code skippedBytes} of content, if any. */
-  int findItem(SharedItems items, int skippedBytes, int length) {
-    int remainingBytes = skippedBytes;
-    while (remainingBytes > 0 && hasNext()) {
-      int token = readToken();
-      remainingBytes -= token >= 0 ? items.getLength(token) : -token;
-    }
-    int token = remainingBytes == 0 ? readToken() : -1;
-    return token >= 0 && items.getLength(token) == length ? token : SharedItems.ABSENT;
-  }
-
-  /** Prefetches the items among the next few tokens, and returns the number of those tokens. */
-  int prefetchItems(SharedItems items) {
-    int startOffset = nextOffset;
-    int count = readReferences();
-    nextOffset = startOffset;
-    prefetchedSum += items.prefetchContent(references, count);
-    return count;
-  }
-
   void releaseItems(SharedItems items) {
     while (hasNext()) {
       int count = readReferences();
@@ -138,19 +118,26 @@ final class TokenBuffer {
     return count;
   }
 
-  /** Skips the next token with its literal, and returns the reference or the negated length. */
+  /** Skips the next token with its literal, and returns its {@link #decodeToken}. */
   private int readToken() {
     int word = (int) INTS.get(bytes, nextOffset);
+    nextOffset += getTokenBytes(word);
+    return decodeToken(word);
+  }
+
+  /** Returns the reference, or the negated length, of the token that starts with {@code word}. */
+  static int decodeToken(int word) {
     if ((word & 1) == 0) {
-      nextOffset += SHORT_REFERENCE_BYTES;
       return word >>> 1 & (SHORT_REFERENCE_LIMIT - 1);
     }
-    if ((word & TAG_MASK) == LONG_REFERENCE_TAG) {
-      nextOffset += Integer.BYTES;
-      return word >>> TAG_BITS;
+    return (word & TAG_MASK) == LONG_REFERENCE_TAG ? word >>> TAG_BITS : -((char) word >>> TAG_BITS);
+  }
+
+  /** Returns the size of the token that starts with {@code word}, with its literal. */
+  static int getTokenBytes(int word) {
+    if ((word & 1) == 0) {
+      return SHORT_REFERENCE_BYTES;
     }
-    int length = (char) word >>> TAG_BITS;
-    nextOffset += Short.BYTES + length;
-    return -length;
+    return (word & TAG_MASK) == LONG_REFERENCE_TAG ? Integer.BYTES : Short.BYTES - decodeToken(word);
   }
 }
