@@ -90,6 +90,9 @@ public final class BatchReader {
     ranges.clear();
     int[] rangeNumbers = new int[indexes.size()];
     for (int i = 0; i < rangeNumbers.length; i++) {
+      indexes.get(i).prefetchPayload(slots.get(i));
+    }
+    for (int i = 0; i < rangeNumbers.length; i++) {
       CopyIndex index = indexes.get(i);
       int slot = index.find(addresses.get(i), slots.get(i));
       boolean stored =

@@ -230,7 +230,12 @@ public final class CopyIndex {
 
   /** As {@link #find(long)}, but without a table lookup if the copy is still at {@code oldSlot}. */
   public int find(long address, int oldSlot) {
-    return oldSlot < size && getAddress(oldSlot) == address ? oldSlot : find(address);
+    return isAt(address, oldSlot) ? oldSlot : find(address);
+  }
+
+  /** Returns whether {@code slot}, which may be beyond the size, holds {@code address}. */
+  public boolean isAt(long address, int slot) {
+    return slot < size && getAddress(slot) == address;
   }
 
   /** Returns whether so many addresses share the prefix of this one that they must be forged. */
@@ -308,18 +313,35 @@ public final class CopyIndex {
     prefetchedSum += (int) entries.getAttributes(slot);
   }
 
-  /** As {@link #prefetchAttributes}, for a search of {@code address}. */
-  void prefetchEntry(long address) {
-    prefetchedSum += table == null ? 0 : table.prefetchChain(address);
+  /** As {@link #prefetchAttributes}, for the length and the location of a slot that may be free. */
+  public void prefetchPayload(int slot) {
+    prefetchedSum += slot < size ? entries.getPayload(slot) : 0;
+  }
+
+  /** As {@link #prefetchAttributes}, for searches of {@code addresses}. */
+  void prefetchChains(long[] addresses) {
+    prefetchedSum += table == null ? 0 : table.prefetchChains(addresses);
+  }
+
+  /** As {@link #prefetchAttributes}, for the entries of those {@code addresses} that it holds. */
+  public void prefetchEntries(long[] addresses) {
+    for (int i = 0; i < addresses.length && size > 0; i++) {
+      int slot = Math.max(0, getTable().findTagged(addresses[i]));
+      prefetchedSum += (int) (getAddress(slot) + getAttributes(slot)) + entries.getPayload(slot);
+    }
   }
 
   /** Returns the slots whose expiry hours are outside the inclusive range, ascending. */
   IntArrayList listExpiringOutside(int minHour, int maxHour) {
     IntArrayList slots = new IntArrayList();
-    for (int slot = 0; slot < size; slot++) {
-      int hour = getExpiryHour(slot);
-      if (hour < minHour || hour > maxHour) {
-        slots.add(slot);
+    for (int start = 0; start < size; start += EntryPages.PAGE_SLOT_COUNT) {
+      long[] page = entries.getPage(start);
+      int count = Math.min(EntryPages.PAGE_SLOT_COUNT, size - start);
+      for (int i = 0; i < count; i++) {
+        int hour = Attributes.getExpiryHour(page[EntryPages.ATTRIBUTES_START + i]);
+        if (hour < minHour || hour > maxHour) {
+          slots.add(start + i);
+        }
       }
     }
     return slots;

@@ -79,6 +79,16 @@ final class SlotTable {
     return ABSENT;
   }
 
+  /** Returns the slot that {@link #find} compares first, without reading its address. */
+  int findTagged(long address) {
+    long hash = hashPrefix(address);
+    int entry = heads[getBucket(hash)];
+    while (entry != 0 && (links[entry] & ~ENTRY_MASK) != getTag(hash)) {
+      entry = links[entry] & ENTRY_MASK;
+    }
+    return entry - 1;
+  }
+
   /** Returns how many addresses start with the same 32 bits, which alone the table hashes. */
   int countSharedPrefixes(EntryPages entries, long address) {
     long hash = hashPrefix(address);
@@ -90,9 +100,13 @@ final class SlotTable {
     return count;
   }
 
-  /** Loads what a search for {@code address} will read first, and returns a meaningless value. */
-  int prefetchChain(long address) {
-    return links[heads[getBucket(hashPrefix(address))]];
+  /** Loads what searches for {@code addresses} will read, and returns a meaningless value. */
+  int prefetchChains(long[] addresses) {
+    int sum = 0;
+    for (long address : addresses) {
+      sum += links[links[heads[getBucket(hashPrefix(address))]] & ENTRY_MASK];
+    }
+    return sum;
   }
 
   void insert(long address, int slot) {

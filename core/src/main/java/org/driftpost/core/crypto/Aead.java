@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.InvalidAlgorithmParameterException;
 import java.security.spec.AlgorithmParameterSpec;
-import java.util.Objects;
 import javax.crypto.BadPaddingException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -28,20 +27,36 @@ enum Aead {
 
   /** Returns the ciphertext and tag of the first {@code length} bytes of {@code input}. */
   byte[] seal(byte[] key, byte[] nonce, byte[] associatedData, byte[] input, int length) {
-    return Objects.requireNonNull(
-        process(true, key, nonce, associatedData, ByteBuffer.wrap(input, 0, length)));
+    byte[] output = new byte[length + TAG_BYTES];
+    sealInto(key, nonce, associatedData, ByteBuffer.wrap(input, 0, length), output);
+    return output;
+  }
+
+  /** Writes the ciphertext and tag to the start of {@code output}, which is another array. */
+  void sealInto(byte[] key, byte[] nonce, byte[] associatedData, ByteBuffer input, byte[] output) {
+    if (!tryProcess(true, key, nonce, associatedData, input, output)) {
+      throw new IllegalStateException(this + " refused to seal " + input.remaining() + " bytes");
+    }
   }
 
   /** Returns the plaintext, or null if the input is not authentic. */
   byte @Nullable [] open(byte[] key, byte[] nonce, byte[] associatedData, ByteBuffer input) {
-    return input.remaining() < TAG_BYTES ? null : process(false, key, nonce, associatedData, input);
+    if (input.remaining() < TAG_BYTES) {
+      return null;
+    }
+    byte[] output = new byte[input.remaining() - TAG_BYTES];
+    return tryProcess(false, key, nonce, associatedData, input, output) ? output : null;
   }
 
-  private byte @Nullable [] process(
-      boolean encrypt, byte[] key, byte[] nonce, byte[] associatedData, ByteBuffer input) {
+  private boolean tryProcess(
+      boolean encrypt,
+      byte[] key,
+      byte[] nonce,
+      byte[] associatedData,
+      ByteBuffer input,
+      byte[] output) {
     Keys.checkLength("key", key);
     int length = input.remaining();
-    byte[] output = new byte[encrypt ? length + TAG_BYTES : length - TAG_BYTES];
     try {
       Cipher cipher = initializeProviderCipher(encrypt, key, nonce);
       if (cipher != null) {
@@ -49,7 +64,7 @@ enum Aead {
           cipher.updateAAD(associatedData);
         }
         cipher.doFinal(input.array(), input.position(), length, output, 0);
-        return output;
+        return true;
       }
       AEADCipher portable = this == AES_GCM_SIV ? new GCMSIVBlockCipher() : new ChaCha20Poly1305();
       portable.init(
@@ -57,9 +72,9 @@ enum Aead {
           new AEADParameters(new KeyParameter(key), TAG_BYTES * Byte.SIZE, nonce, associatedData));
       portable.doFinal(
           output, portable.processBytes(input.array(), input.position(), length, output, 0));
-      return output;
+      return true;
     } catch (BadPaddingException | InvalidCipherTextException notAuthentic) {
-      return null;
+      return false;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(this + " failed on " + length + " bytes", e);
     }

@@ -16,6 +16,13 @@ public final class ChaChaPoly {
     return Aead.CHACHA20_POLY1305.seal(key, encodeNonce(nonce), associatedData, plaintext, length);
   }
 
+  /** As {@link #seal}, to the start of {@code output}, which must not be {@code plaintext}. */
+  public static void sealInto(
+      byte[] key, long nonce, byte[] associatedData, byte[] plaintext, int length, byte[] output) {
+    Aead.CHACHA20_POLY1305.sealInto(
+        key, encodeNonce(nonce), associatedData, ByteBuffer.wrap(plaintext, 0, length), output);
+  }
+
   /** Returns the plaintext, or null if the ciphertext is not authentic. */
   public static byte @Nullable [] open(
       byte[] key, long nonce, byte[] associatedData, byte[] buffer, int offset, int length) {

@@ -2,6 +2,7 @@ package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
@@ -232,12 +233,26 @@ public final class CopyReceiver {
     }
   }
 
+  /** As {@link #applyVaccine}, for each of the concatenated {@code vaccines}. */
+  void applyVaccines(byte[] vaccines) {
+    long[] addresses = new long[vaccines.length / Vaccine.BYTES];
+    Arrays.setAll(addresses, i -> Vaccine.computeAddress(vaccines, i * Vaccine.BYTES));
+    copies.prefetchAddresses(addresses);
+    Label.VALUES.forEach(label -> copies.getCopies(label).prefetchEntries(addresses));
+    for (int i = 0; i < addresses.length; i++) {
+      applyVaccine(addresses[i], vaccines, i * Vaccine.BYTES);
+    }
+  }
+
   /** Deletes the copies that a vaccine matches, and keeps it if there was one. */
   public void applyVaccine(byte[] buffer, int offset) {
+    applyVaccine(Vaccine.computeAddress(buffer, offset), buffer, offset);
+  }
+
+  private void applyVaccine(long address, byte[] buffer, int offset) {
     if (!policy.getCopyRules().caching()) {
       return;
     }
-    long address = Vaccine.computeAddress(buffer, offset);
     boolean kept = false;
     for (Label label : Label.VALUES) {
       CopyIndex index = copies.getCopies(label);
@@ -256,7 +271,7 @@ public final class CopyReceiver {
       }
       // A private vaccine takes the space of its copy: a reservation could evict local ones.
       if (!kept && (label == Label.PRIVATE || policy.reserveVaccine())) {
-        copies.addVaccine(label, buffer, offset, expiryHour, 0);
+        copies.addVaccine(label, address, buffer, offset, expiryHour, 0);
         kept = true;
       }
     }

@@ -74,9 +74,9 @@ final class HandoffReceiver {
 
   /** Delivers and stores cache copies. */
   void handleCopies(Batch batch, Forwarding forwarding) {
-    for (int offset : batch.offsets()) {
-      node.copies().prefetchAddress(Envelope.getAddress(batch.buffer(), offset));
-    }
+    long[] addresses = new long[batch.offsets().length];
+    Arrays.setAll(addresses, item -> Envelope.getAddress(batch.buffer(), batch.offsets()[item]));
+    node.copies().prefetchAddresses(addresses);
 
     for (int item = 0; item < batch.offsets().length; item++) {
       node.receiver().deliverIfOwn(batch.buffer(), batch.offsets()[item]);

@@ -142,12 +142,12 @@ final class PhoneExchange implements Round {
     applyRecord(
         items.length,
         () -> {
+          if (forwarding.disclosure().carriedCopies()) {
+            node.receiver().applyVaccines(items);
+            return;
+          }
           for (int offset = 0; offset < items.length; offset += Vaccine.BYTES) {
-            if (forwarding.disclosure().carriedCopies()) {
-              node.receiver().applyVaccine(items, offset);
-            } else {
-              node.receiver().applyUntrustedVaccine(items, offset);
-            }
+            node.receiver().applyUntrustedVaccine(items, offset);
           }
         });
   }

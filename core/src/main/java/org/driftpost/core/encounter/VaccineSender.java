@@ -1,5 +1,6 @@
 package org.driftpost.core.encounter;
 
+import com.carrotsearch.hppc.IntArrayDeque;
 import com.carrotsearch.hppc.LongArrayDeque;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.List;
@@ -28,6 +29,10 @@ final class VaccineSender {
   private final BatchReader reader;
   private final LongHashSet matchedAddresses = new LongHashSet();
   private final LongArrayDeque pendingAddresses = new LongArrayDeque();
+
+  /** For each pending address, the slot that it had in its index. */
+  private final IntArrayDeque pendingSlots = new IntArrayDeque();
+
   private final long maxCount;
 
   VaccineSender(
@@ -66,6 +71,7 @@ final class VaccineSender {
         && matchedAddresses.size() < maxCount
         && matchedAddresses.add(index.getAddress(slot))) {
       pendingAddresses.addLast(index.getAddress(slot));
+      pendingSlots.addLast(slot);
     }
     return released;
   }
@@ -76,20 +82,30 @@ final class VaccineSender {
     }
     do {
       while (!pendingAddresses.isEmpty() && !record.isFull()) {
-        scheduleVaccine(pendingAddresses.removeFirst());
+        scheduleVaccine(pendingAddresses.removeFirst(), pendingSlots.removeFirst());
       }
     } while (!record.tryFinishReads(reader));
     return record.poll();
   }
 
-  private void scheduleVaccine(long address) {
+  private void scheduleVaccine(long address, int oldSlot) {
+    // A search costs cache misses, and nearly every vaccine is still in its slot.
     for (Label label : labels) {
-      CopyIndex index = copies.getVaccines(label);
-      int slot = index.find(address);
-      if (slot != CopyIndex.ABSENT) {
-        record.addBytes(reader.scheduleRead(index, slot, record.getBuffer(), record.getSize()));
+      if (copies.getVaccines(label).isAt(address, oldSlot)) {
+        scheduleRead(copies.getVaccines(label), oldSlot);
         return;
       }
     }
+    for (Label label : labels) {
+      int slot = copies.getVaccines(label).find(address);
+      if (slot != CopyIndex.ABSENT) {
+        scheduleRead(copies.getVaccines(label), slot);
+        return;
+      }
+    }
+  }
+
+  private void scheduleRead(CopyIndex index, int slot) {
+    record.addBytes(reader.scheduleRead(index, slot, record.getBuffer(), record.getSize()));
   }
 }

@@ -24,6 +24,7 @@ final class FrameCipher {
   private final byte[] receiveKey;
   private final SipHash sendMask;
   private final SipHash receiveMask;
+  private byte[] sealed = {};
   private long nextSendNumber;
   private long largestReceivedNumber = -1;
 
@@ -40,9 +41,12 @@ final class FrameCipher {
   /** Replaces the plaintext at the start of {@code frame} by the frame, and returns its length. */
   int seal(byte[] frame, int plaintextLength) {
     long number = nextSendNumber++;
-    byte[] sealed = ChaChaPoly.seal(sendKey, number, NO_ASSOCIATED_DATA, frame, plaintextLength);
-    int length = 1 + sealed.length;
-    System.arraycopy(sealed, 0, frame, 1, sealed.length);
+    int length = plaintextLength + OVERHEAD_BYTES;
+    if (sealed.length < length - 1) {
+      sealed = new byte[length - 1];
+    }
+    ChaChaPoly.sealInto(sendKey, number, NO_ASSOCIATED_DATA, frame, plaintextLength, sealed);
+    System.arraycopy(sealed, 0, frame, 1, length - 1);
     frame[0] = (byte) (number ^ computeMask(sendMask, frame, length));
     return length;
   }

@@ -1,11 +1,11 @@
 package org.driftpost.replay.disk;
 
-import org.jspecify.annotations.Nullable;
-import org.bouncycastle.util.Pack;
 import static org.driftpost.replay.disk.ChunkPool.CHUNK_BYTES;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
+import org.bouncycastle.util.Pack;
+import org.jspecify.annotations.Nullable;
 
 /** A growing sequence of bytes in the chunks of a pool. Not thread-safe. */
 final class ChunkList {
@@ -39,7 +39,9 @@ final class ChunkList {
       }
       int chunk = chunks.get(chunks.size() - 1);
       int count = Math.min(length - copied, CHUNK_BYTES - chunkOffset);
-      memory.getSlab(chunk).put(MemoryChunks.getSlabOffset(chunk) + chunkOffset, source, offset + copied, count);
+      memory
+          .getSlab(chunk)
+          .put(MemoryChunks.getSlabOffset(chunk) + chunkOffset, source, offset + copied, count);
       copied += count;
       size = Math.addExact(size, count);
     }
@@ -69,7 +71,9 @@ final class ChunkList {
       int unitOffset = (position + copied) & (unitBytes - 1);
       int count = Math.min(length - copied, unitBytes - unitOffset);
       if (chunk >= 0) {
-        memory.getSlab(chunk).get(MemoryChunks.getSlabOffset(chunk) + unitOffset, target, copied, count);
+        memory
+            .getSlab(chunk)
+            .get(MemoryChunks.getSlabOffset(chunk) + unitOffset, target, copied, count);
       } else {
         spill.read(~chunk, unitOffset, ByteBuffer.wrap(target).slice(copied, count));
       }

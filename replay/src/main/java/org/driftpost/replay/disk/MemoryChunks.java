@@ -1,12 +1,12 @@
 package org.driftpost.replay.disk;
 
-import java.nio.ByteOrder;
 import static org.driftpost.replay.disk.ChunkPool.CHUNK_BYTES;
 
 import com.carrotsearch.hppc.IntStack;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
 
@@ -59,7 +59,10 @@ final class MemoryChunks {
     chunkCount = 0;
   }
 
-  /** Returns the little-endian buffer that holds {@code chunk}. It is shared, so use absolute access only. */
+  /**
+   * Returns the little-endian buffer that holds {@code chunk}. It is shared, so use absolute access
+   * only.
+   */
   ByteBuffer getSlab(int chunk) {
     return slabs[chunk / CHUNKS_PER_SLAB];
   }
@@ -74,7 +77,8 @@ final class MemoryChunks {
       if (slabs.length == MAX_SLAB_COUNT) {
         throw new IOException("the limit is " + (long) MAX_SLAB_COUNT * SLAB_BYTES + " bytes");
       }
-      grown[slabs.length] = emptyFile.map(FileChannel.MapMode.PRIVATE, 0, SLAB_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      grown[slabs.length] =
+          emptyFile.map(FileChannel.MapMode.PRIVATE, 0, SLAB_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     } catch (IOException e) {
       throw new UncheckedIOException(
           "cannot allocate memory for the simulated disks; lower --memory: " + e.getMessage(), e);

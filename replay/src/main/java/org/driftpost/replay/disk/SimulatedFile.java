@@ -1,8 +1,8 @@
 package org.driftpost.replay.disk;
 
-import java.nio.ByteBuffer;
 import static org.driftpost.replay.disk.TokenBuffer.MAX_LITERAL_BYTES;
 
+import java.nio.ByteBuffer;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.SharedStorage;
 
@@ -120,7 +120,13 @@ final class SimulatedFile {
         opaque
             ? limit
             : start + (cacheFile ? Math.max(1, CacheItem.getStoredLength(source[start])) : 1);
-    while (next < limit && getItemLength(source, offset, next, end) == 0) {
+    if (!cacheFile) {
+      next = Math.max(next, offset + TYPE_TO_BODY_BYTES);
+    }
+    // The type's test comes first, since it rejects nearly every byte of a log.
+    while (next < limit
+        && ((!cacheFile && source[next - TYPE_TO_BODY_BYTES] != ENVELOPE_TYPE_CODE)
+            || getItemLength(source, offset, next, end) == 0)) {
       next++;
     }
     return Math.min(next, limit) - start;

@@ -130,7 +130,9 @@ final class TokenBuffer {
     if ((word & 1) == 0) {
       return word >>> 1 & (SHORT_REFERENCE_LIMIT - 1);
     }
-    return (word & TAG_MASK) == LONG_REFERENCE_TAG ? word >>> TAG_BITS : -((char) word >>> TAG_BITS);
+    return (word & TAG_MASK) == LONG_REFERENCE_TAG
+        ? word >>> TAG_BITS
+        : -((char) word >>> TAG_BITS);
   }
 
   /** Returns the size of the token that starts with {@code word}, with its literal. */
@@ -138,6 +140,8 @@ final class TokenBuffer {
     if ((word & 1) == 0) {
       return SHORT_REFERENCE_BYTES;
     }
-    return (word & TAG_MASK) == LONG_REFERENCE_TAG ? Integer.BYTES : Short.BYTES - decodeToken(word);
+    return (word & TAG_MASK) == LONG_REFERENCE_TAG
+        ? Integer.BYTES
+        : Short.BYTES - decodeToken(word);
   }
 }
