@@ -26,9 +26,9 @@ Serving peers from a partial table was rejected: a whole announcement is request
 
 ## The daily erasure
 
-It saved every channel, and then rewrote every segment with a dead key. Now a step saves 1,024 channels, or rewrites about 2 MB. The erasure covers the log up to its position after the last save, since each later commit leaves another dead body, and a busy office would never finish.
+It saved every channel, rewrote every segment with a dead key, and encrypted the whole log under a new key. Now a step saves 1,024 channels, or rewrites or re-encrypts one segment of up to 4 MB. The erasure covers the log up to its position after the last save, since each later commit leaves another dead body, and a busy office would never finish.
 A request for an erasure that arrives in between stays pending for the next day. The erased epoch is stored last, so a crash repeats everything.
 
 **Cost.** Each step deletes the reserve file and writes it again.
 
-**Tests.** `AddressShardTest`, `DailyErasureTest`, `EventLoopTest` and `RecordStoreTest.erasureInPartsEnds…`.
+**Tests.** `AddressShardTest`, `DailyErasureTest`, `EventLoopTest`, `StoreFilesTest.keyRotatesInParts…` and `RecordStoreTest.erasureInPartsEnds…`.

@@ -56,6 +56,16 @@ public final class SharedStorage extends ForwardingStorage {
     reclaimSpace(0);
   }
 
+  @Override
+  public void startKeyRotation() throws IOException {
+    delegate.startKeyRotation();
+  }
+
+  @Override
+  public boolean continueKeyRotation(long maxBytes) throws IOException {
+    return delegate.continueKeyRotation(maxBytes);
+  }
+
   /** Returns the space that the log leaves, used by the cache or not. */
   long getBytesBesideLog() {
     return capacityBytes - logBytes;

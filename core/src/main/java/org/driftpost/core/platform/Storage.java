@@ -78,4 +78,17 @@ public interface Storage {
 
   /** Makes deleted files undecryptable with the stored key. Does nothing without encryption. */
   default void rotateKey() throws IOException {}
+
+  /**
+   * As {@link #rotateKey}, but may leave the work to {@link #continueKeyRotation}. {@link
+   * ForwardingStorage} forwards neither, since a decorator may have a key of its own.
+   */
+  default void startKeyRotation() throws IOException {
+    rotateKey();
+  }
+
+  /** Re-encrypts files until it has done {@code maxBytes}. Returns whether the old key is gone. */
+  default boolean continueKeyRotation(long maxBytes) throws IOException {
+    return true;
+  }
 }

@@ -423,27 +423,11 @@ public final class RecordStore {
    * would take the {@link AlarmSpace} of a full disk.
    */
   public boolean eraseDeadRecords() {
-    return erasePart(Long.MAX_VALUE, Long.MAX_VALUE) == ErasureResult.FINISHED;
+    return createErasure().runPart(Long.MAX_VALUE) == Erasure.Result.FINISHED;
   }
 
-  /** Returns a position of the log that every committed body precedes, for {@link #erasePart}. */
-  public long getLogPosition() {
-    return log.getHeadSequence();
-  }
-
-  /**
-   * As {@link #eraseDeadRecords}, but stops once it has rewritten {@code maxBytes}. It leaves the
-   * bodies after {@code logPosition}, so that the commits between two parts cannot prolong it.
-   */
-  public ErasureResult erasePart(long logPosition, long maxBytes) {
-    // The reserve exists for this, and a failure in between would leave the bodies on disk.
-    boolean hadReserve = log.deleteReserve();
-    commit();
-    ErasureResult result = log.eraseDeadSecrets(logPosition, maxBytes, true);
-    if (hadReserve) {
-      log.hasDiskSpace(false);
-    }
-    return result;
+  public Erasure createErasure() {
+    return new Erasure(this, log);
   }
 
   /**
@@ -460,7 +444,7 @@ public final class RecordStore {
         // The erasure may have to copy the commit, which is large if it replaces bodies.
         if (!log.hasFreeBytes(2 * (stagedBytes + segmentBytes))) {
           commit();
-          log.eraseDeadSecrets(Long.MAX_VALUE, Long.MAX_VALUE, false);
+          log.eraseDeadSecrets(Long.MAX_VALUE, Long.MAX_VALUE);
           log.hasDiskSpace(true);
         }
         partStartBytes = committedBytes + staged.getMaxEntryBytes();

@@ -188,19 +188,27 @@ final class SegmentLog {
   }
 
   /** Erases a part of at most about {@code maxBytes}, from segments up to {@code lastSequence}. */
-  ErasureResult eraseDeadSecrets(long lastSequence, long maxBytes, boolean rotatesKey) {
+  Erasure.Result eraseDeadSecrets(long lastSequence, long maxBytes) {
     checkNotFailed();
     try {
       if (compactor.doesErasureNeedAlarmSpace()) {
-        return ErasureResult.NO_DISK_SPACE;
+        return Erasure.Result.NO_DISK_SPACE;
       }
-      if (!compactor.eraseDeadSecrets(lastSequence, maxBytes)) {
-        return ErasureResult.UNFINISHED;
+      return compactor.eraseDeadSecrets(lastSequence, maxBytes)
+          ? Erasure.Result.FINISHED
+          : Erasure.Result.UNFINISHED;
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  /** Returns whether the rotation has finished. */
+  boolean rotateKey(boolean isFirstPart, long maxBytes) {
+    try {
+      if (isFirstPart) {
+        segments.storage.startKeyRotation();
       }
-      if (rotatesKey) {
-        segments.storage.rotateKey();
-      }
-      return ErasureResult.FINISHED;
+      return segments.storage.continueKeyRotation(maxBytes);
     } catch (IOException e) {
       throw recordFailure(e);
     }

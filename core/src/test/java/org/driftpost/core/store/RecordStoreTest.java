@@ -147,11 +147,10 @@ class RecordStoreTest {
       oldBodies.add(body);
       store.replace(ids[index], random.nextBytes(200));
     }
-    store.commit();
-    long logPosition = store.getLogPosition();
+    Erasure erasure = store.createErasure();
 
     int partCount = 1;
-    for (; store.erasePart(logPosition, 1) == ErasureResult.UNFINISHED; partCount++) {
+    for (; erasure.runPart(1) == Erasure.Result.UNFINISHED; partCount++) {
       assertThat(partCount).isLessThan(40);
       for (int index = 0; index < 20; index++) {
         store.replace(ids[random.nextInt(ids.length)], random.nextBytes(200));

@@ -115,11 +115,16 @@ final class EncryptedStorage extends ForwardingStorage {
 
   @Override
   public void rotateKey() throws IOException {
+    startKeyRotation();
+    finishRotation();
+  }
+
+  @Override
+  public void startKeyRotation() throws IOException {
     finishRotation();
     StoreKeys rotating = keys.beginRotation();
     keyFile.write(rotating);
     startRotation(rotating);
-    finishRotation();
   }
 
   /**
@@ -142,16 +147,26 @@ final class EncryptedStorage extends ForwardingStorage {
 
   /** Re-encrypts the files that still use the previous key, and then discards it. */
   void finishRotation() throws IOException {
+    continueKeyRotation(Long.MAX_VALUE);
+  }
+
+  @Override
+  public boolean continueKeyRotation(long maxBytes) throws IOException {
     // Each change of the key file starts here.
     files.checkAtItsPath();
     if (previousLogCipher == null) {
-      return;
+      return true;
     }
+    long renewedBytes = 0;
     for (String name : listFiles()) {
       // Nothing reads the content of the reserve file.
       if (!FileStorage.isCacheFile(name)
           && !name.equals(RecordStore.RESERVE_FILE_NAME)
           && (getSize(name) == 0 || getKeystream(name).cipher() != logCipher)) {
+        if (renewedBytes >= maxBytes) {
+          return false;
+        }
+        renewedBytes += getSize(name);
         appendableNames.remove(name);
         renewNonce(name);
         appendableNames.add(name);
@@ -160,6 +175,7 @@ final class EncryptedStorage extends ForwardingStorage {
     keyFile.write(keys.endRotation());
     keys = keys.endRotation();
     previousLogCipher = null;
+    return true;
   }
 
   private void renewNonce(String name) throws IOException {

@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.Erasure;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +106,30 @@ class StoreFilesTest {
     try (StoreFiles files = StoreFiles.open(directory, wrapper, false)) {
       assertThat(readFile(files.getStorage(), "cache-1.log")[0]).isEqualTo((byte) 0xd1);
     }
+  }
+
+  @Test
+  void keyRotatesInPartsWhileTheStoreTakesCommits() throws IOException {
+    byte[] oldKey = new KeyFile(directory, wrapper).read().logKey();
+    int addedCount = 0;
+    int rotatingPartCount = 0;
+    try (StoreFiles files = StoreFiles.open(directory, wrapper, false)) {
+      RecordStore store = new SharedStorage(files.getStorage()).openRecordStore(NodeListener.NONE);
+      store.remove(0);
+      Erasure erasure = store.createErasure();
+      for (; erasure.runPart(1) == Erasure.Result.UNFINISHED; addedCount++) {
+        rotatingPartCount +=
+            new KeyFile(directory, wrapper).read().previousLogKey() == null ? 0 : 1;
+        store.insert(RecordType.INBOX, new byte[100], 0, 100, 0);
+        store.commit();
+      }
+    }
+
+    assertThat(rotatingPartCount).isGreaterThan(1);
+    StoreKeys keys = new KeyFile(directory, wrapper).read();
+    assertThat(keys.previousLogKey()).isNull();
+    assertThat(keys.logKey()).isNotEqualTo(oldKey);
+    assertThat(countRecords()).isEqualTo(RECORD_COUNT - 1 + addedCount);
   }
 
   @Test

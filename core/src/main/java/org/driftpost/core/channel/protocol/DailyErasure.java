@@ -5,7 +5,8 @@ import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
-import org.driftpost.core.store.ErasureResult;
+import org.driftpost.core.store.Erasure;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drops the old keys of every channel, and then erases them from the disk. Under a work limit it
@@ -17,8 +18,6 @@ public final class DailyErasure {
   /** A large store's segment has up to this size, so a step rewrites one or two. */
   private static final long BYTES_PER_STEP = 2 << 20;
 
-  private static final long NO_POSITION = -1;
-
   private final Maintenance maintenance;
   private final ChannelStore store;
   private final Channels channels;
@@ -28,10 +27,10 @@ public final class DailyErasure {
   private boolean isRunning;
   private int oldestEpoch;
 
-  /** The end of the log once all channels had been saved. */
-  private long logPosition = NO_POSITION;
+  /** Null until all channels are saved. */
+  private @Nullable Erasure diskErasure;
 
-  /** {@link Identity#getErasureRequestCount} at that time. */
+  /** {@link Identity#getErasureRequestCount} at its first part. */
   private int coveredRequestCount;
 
   public DailyErasure(Maintenance maintenance, WorkBudget budget) {
@@ -46,7 +45,7 @@ public final class DailyErasure {
   public void startErasure(int epoch) {
     maintenance.removeOldRecords();
     oldestEpoch = epoch;
-    logPosition = NO_POSITION;
+    diskErasure = null;
     isRunning = epoch != identity.getErasedEpoch();
     if (isRunning) {
       remainingChannels = new ArrayDeque<>(channels.getListening());
@@ -65,18 +64,18 @@ public final class DailyErasure {
       return;
     }
     remainingChannels = new ArrayDeque<>(0);
-    ErasureResult result = identity.isErasurePending() ? erasePart() : ErasureResult.FINISHED;
-    if (result == ErasureResult.UNFINISHED) {
+    Erasure.Result result = identity.isErasurePending() ? erasePart() : Erasure.Result.FINISHED;
+    if (result == Erasure.Result.UNFINISHED) {
       return;
     }
-    if (result == ErasureResult.NO_DISK_SPACE) {
+    if (result == Erasure.Result.NO_DISK_SPACE) {
       // That flag resumes the erasure once the disk has space.
       identity.setDeletionPending(true);
     }
     isRunning = false;
     identity.finishErasure(oldestEpoch);
-    if (logPosition != NO_POSITION && coveredRequestCount != identity.getErasureRequestCount()) {
-      // Its body may lie after logPosition, and so waits for the next day.
+    if (diskErasure != null && coveredRequestCount != identity.getErasureRequestCount()) {
+      // That erasure may not have covered the body, which so waits for the next day.
       identity.requestErasure();
     }
   }
@@ -96,15 +95,11 @@ public final class DailyErasure {
     }
   }
 
-  private ErasureResult erasePart() {
-    boolean isFirstPart = logPosition == NO_POSITION;
-    ErasureResult result =
-        store.records.erasePart(
-            isFirstPart ? Long.MAX_VALUE : logPosition,
-            budget.isLimited() ? BYTES_PER_STEP : Long.MAX_VALUE);
-    if (isFirstPart) {
-      // That part has committed the channels.
-      logPosition = store.records.getLogPosition();
+  private Erasure.Result erasePart() {
+    Erasure erasure = diskErasure == null ? store.records.createErasure() : diskErasure;
+    Erasure.Result result = erasure.runPart(budget.isLimited() ? BYTES_PER_STEP : Long.MAX_VALUE);
+    if (diskErasure == null) {
+      diskErasure = erasure;
       coveredRequestCount = identity.getErasureRequestCount();
     }
     return result;
