@@ -21,7 +21,7 @@ An urgent envelope was already flooded in its zone, but the recipient could not 
 
 - An implausible clock refuses an alarm. A recipient with a full disk receives none: it needs space before it can open an envelope and see that it is one.
 - `AlarmLimitsTest` shows on a full tmpfs that the alarm is stored and sealed. No test runs Android's storage.
-- An alarm behind over 8 undelivered envelopes of that day to the same contact is beyond the recipient's address window. It is recognized only after an earlier one, or a count marker, has arrived at ordinary speed.
+- An alarm to a list that has had over 8 envelopes that day is recognized only after an earlier one, or a count marker, has arrived at ordinary speed ([KB10](bugs/KB10.md)).
 - A computer has no long press with a fix: its user types the position.
 
 ## Checks

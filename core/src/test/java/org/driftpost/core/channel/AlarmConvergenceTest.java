@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -225,6 +226,22 @@ class AlarmConvergenceTest extends OfficeFixture {
   @ExpectedToFail(value = "journal/bugs/AR3.md", withExceptions = AssertionError.class)
   void alarmOfARestoredPhoneReachesTheSupervisorsNewPhone() {
     alarmArrivesOrItsAuthorWasWarned(191);
+  }
+
+  @Test
+  void alarmOfARestoredPhoneArrivesOnceTheSupervisorAcceptsIt() {
+    assertThatThrownBy(() -> alarmArrivesOrItsAuthorWasWarned(191))
+        .hasMessageContaining("w1 RECONNECT_REQUESTED");
+    TestEndpoint supervisor = workers.get("w0").phone;
+
+    sendAlarm(workers.get("w1"), "w0", "help");
+    settle();
+    assertThat(supervisor.receiveAllTexts()).isEmpty();
+
+    supervisor.confirmContact("w1");
+    settle();
+
+    assertThat(supervisor.receiveAllTexts()).containsExactly("help");
   }
 
   private void createWorkers(long seed, boolean hasInvitations) {

@@ -51,6 +51,30 @@ class AlarmTest extends GroupFixture {
     assertThat(alice.getMessenger().listSentAlarms().get(0).alarm()).isEqualTo(ALARM);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alarmBehindManyUndeliveredEnvelopesNeedsOnlyUrgentOnes(boolean isRestarted) {
+    bob = addContact("bob");
+    for (int count = 0; count < 100; count++) {
+      alice.send("bob", LONG_TEXT);
+      alice.meetCarrier();
+    }
+    alice.priorities.clear();
+
+    sendAlarm("bob");
+    List<byte[]> envelopes = new ArrayList<>(alice.takeEnvelopes());
+    if (isRestarted) {
+      alice.restart();
+    }
+    envelopes.addAll(alice.meetCarrier());
+    bob.carry(envelopes);
+
+    assertThat(alice.priorities).containsExactly(Priority.URGENT, Priority.URGENT);
+    assertThat(envelopes).extracting(envelope -> envelope.length).containsOnly(340);
+    assertThat(listOpen(bob)).hasSize(1);
+    assertThat(alice.meetCarrier()).isEmpty();
+  }
+
   @Test
   void acknowledgmentSurvivesLostEnvelopesARestartAndADeletionAndThenStops() {
     bob = addContact("bob");

@@ -12,6 +12,9 @@ public final class MarkerSchedule {
   private static final int INTERVAL_SECONDS =
       Epochs.EPOCH_SECONDS / (CountMarker.MAX_COUNT - BURST_COUNT);
 
+  /** How many markers an urgent envelope may take before they are available. */
+  private static final int URGENT_ADVANCE_COUNT = 2;
+
   /** The used marker addresses. It is the only stored field, so a restart causes a new marker. */
   int sealedCount;
 
@@ -19,6 +22,9 @@ public final class MarkerSchedule {
   private int statedCount;
 
   private long sealedSeconds;
+
+  /** The content of the latest urgent marker, or 0. */
+  private int urgentCount;
 
   /** The zones of a list's envelopes in this space, whose indexes are shared by all zones. */
   private final BitSet listZones = new BitSet(0);
@@ -33,11 +39,25 @@ public final class MarkerSchedule {
    * A marker that still leads to all {@code usedCount} indexes is replaced only in case of loss.
    */
   public boolean isDue(int usedCount, int epoch, long nowSeconds) {
-    long elapsedSeconds = Math.max(0, nowSeconds - (long) epoch * Epochs.EPOCH_SECONDS);
     return !isCurrent(usedCount)
-        && sealedCount < BURST_COUNT + elapsedSeconds / INTERVAL_SECONDS
+        && sealedCount < countAvailable(epoch, nowSeconds)
         && (usedCount > CountMarker.getLookaheadEnd(statedCount)
             || Math.abs(nowSeconds - sealedSeconds) >= INTERVAL_SECONDS);
+  }
+
+  /**
+   * Returns whether an urgent envelope at {@code index} needs an urgent marker, since the envelopes
+   * and markers that lead to it travel at ordinary speed.
+   */
+  public boolean isUrgentDue(int index, int epoch, long nowSeconds) {
+    long availableCount = countAvailable(epoch, nowSeconds) + URGENT_ADVANCE_COUNT;
+    return index >= CountMarker.getLookaheadEnd(urgentCount)
+        && sealedCount < Math.min(CountMarker.MAX_COUNT, availableCount);
+  }
+
+  private static long countAvailable(int epoch, long nowSeconds) {
+    long elapsedSeconds = Math.max(0, nowSeconds - (long) epoch * Epochs.EPOCH_SECONDS);
+    return BURST_COUNT + elapsedSeconds / INTERVAL_SECONDS;
   }
 
   public boolean hasSealedMarker() {
@@ -45,7 +65,8 @@ public final class MarkerSchedule {
   }
 
   /** Returns the index of a new marker that states {@code usedCount}. */
-  public int takeIndex(int usedCount, long nowSeconds) {
+  public int takeIndex(int usedCount, boolean isUrgent, long nowSeconds) {
+    urgentCount = isUrgent ? usedCount : urgentCount;
     statedCount = usedCount;
     sealedSeconds = nowSeconds;
     return CountMarker.FIRST_INDEX + sealedCount++;
@@ -63,5 +84,6 @@ public final class MarkerSchedule {
 
   void forgetLatest() {
     statedCount = 0;
+    urgentCount = 0;
   }
 }

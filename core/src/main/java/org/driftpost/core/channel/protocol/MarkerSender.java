@@ -1,7 +1,9 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
 import org.driftpost.core.channel.device.Device;
@@ -16,6 +18,7 @@ import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.platform.AlarmSpace.Access;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -64,9 +67,27 @@ public record MarkerSender(
             null);
     boolean isCurrent = true;
     for (SendChain chain : channel.getSession().listCountedChains()) {
-      isCurrent &= channels.isOpen(channel) && sendMarkers(chain, target);
+      isCurrent &= channels.isOpen(channel) && sendMarkers(chain, target, space -> findUrgentIndex(channel, chain, space));
     }
     return isCurrent;
+  }
+
+  /** Returns at least the highest index of an unanswered urgent envelope in the space, or -1. */
+  private int findUrgentIndex(Channel channel, SendChain chain, int space) {
+    Device device = channel.findDevice();
+    if (device == null || !chain.equals(channel.getSession().getSendChain())) {
+      return -1;
+    }
+    int index = -1;
+    for (Transmission transmission : transmissions.getAll(device)) {
+      List<Sealer.Address> addresses = transmission.addresses;
+      if (transmission.isUrgent() && addresses.stream().anyMatch(each -> each.space() == space)) {
+        // A transmission has only the index of its latest envelope.
+        boolean isLatest = addresses.get(addresses.size() - 1).space() == space;
+        index = Math.max(index, isLatest ? transmission.index : chain.getCount(space) - 1);
+      }
+    }
+    return index;
   }
 
   /** Each restart would otherwise repeat the markers of the last three days. */
@@ -81,17 +102,25 @@ public record MarkerSender(
 
   /** Returns whether all of the chain's markers are current. */
   public boolean sendMarkers(SendChain chain, Target target) {
+    return sendMarkers(chain, target, space -> -1);
+  }
+
+  private boolean sendMarkers(SendChain chain, Target target, IntUnaryOperator urgentIndexes) {
     long nowSeconds = clock.getNowSeconds();
     boolean isCurrent = true;
     for (int space : chain.listLiveSpaces(nowSeconds)) {
       int usedCount = chain.getCount(space);
       if (usedCount > CountMarker.MIN_LOOKAHEAD_COUNT) {
         MarkerSchedule schedule = chain.getMarkerSchedule(space);
-        if (schedule.isDue(usedCount, AddressSpace.getEpoch(space), nowSeconds)) {
+        int epoch = AddressSpace.getEpoch(space);
+        if (schedule.isUrgentDue(urgentIndexes.applyAsInt(space), epoch, nowSeconds)) {
+          isCurrent &=
+              store.records.callForAlarm(Access.ALL, () -> trySendMarker(chain, space, target, true));
+        } else if (schedule.isDue(usedCount, epoch, nowSeconds)) {
           if (schedule.hasSealedMarker() && target.isSettled().test(space)) {
             continue;
           }
-          sendMarker(chain, space, target);
+          trySendMarker(chain, space, target, false);
         }
         isCurrent &= schedule.isCurrent(usedCount);
       }
@@ -99,15 +128,15 @@ public record MarkerSender(
     return isCurrent;
   }
 
-  private void sendMarker(SendChain chain, int space, Target target) {
+  private boolean trySendMarker(SendChain chain, int space, Target target, boolean isUrgent) {
     int[] destinations = target.destinations().apply(space);
     store.commitIfStagingIsFull();
     int envelopeBytes = destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES);
     if (!store.reserveSpace(envelopeBytes)) {
-      return;
+      return false;
     }
     int usedCount = chain.getCount(space);
-    int index = chain.getMarkerSchedule(space).takeIndex(usedCount, clock.getNowSeconds());
+    int index = chain.getMarkerSchedule(space).takeIndex(usedCount, isUrgent, clock.getNowSeconds());
     target.saver().run();
     int epoch = AddressSpace.getEpoch(space);
     byte[] signatureKey = target.signatureKey();
@@ -121,9 +150,14 @@ public record MarkerSender(
         sealer.sendShared(chain.keys, packet, 0, epoch, zone, index, Priority.ORDINARY);
       } else {
         int zoneSpace = AddressSpace.pack(epoch, zones.getSpaceZone(zone));
-        sealer.sendAt(
-            chain.keys, new Sealer.Payload(packet, 0), zone, zoneSpace, index, Priority.ORDINARY);
+        Sealer.Payload payload =
+            isUrgent
+                ? new Sealer.Payload(List.of(packet), Sealer.URGENT_SIZE_CLASS, 0)
+                : new Sealer.Payload(packet, 0);
+        Priority priority = isUrgent ? Priority.URGENT : Priority.ORDINARY;
+        sealer.sendAt(chain.keys, payload, zone, zoneSpace, index, priority);
       }
     }
+    return true;
   }
 }
