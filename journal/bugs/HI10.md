@@ -1,4 +1,4 @@
-# HI10: a returning worker's team messages do not arrive (open)
+# HI10: a returning worker's team messages did not arrive (fixed)
 
 **Found by.** The tester of deployments under faults.
 
@@ -6,4 +6,10 @@
 
 **Cause.** `Directory.admit` refuses a copy that names a Bind with a later Remove. That rule keeps out what a removed member writes.
 
-**Open.** The sender sees the state, and can resend the message. No fix was tried. `DepartureTest.teamMessageThatAWorkerWroteBeforeReturningArrives` is expected to fail; it uses envelopes, since both messages arrived when the endpoints met directly after the return. It still occurs on real nodes of 0.6.0.
+**Fix.** `RejoinResender` resends such a message for the rest of its TTL, once the office has added its author to that team again. It also runs after a refusal, which can follow the facts.
+
+**Rejected.** Letting the members accept the old Bind: the author ends the message by itself when it learns of the removal first, and members with 0.5.0 would still refuse.
+
+**Cost.** The first attempt stays listed as `refused` and resent. A worker who is moved to another team and back also sends what they wrote in between. Teams without an office keep the rule.
+
+**Test.** `DepartureTest.teamMessageThatAWorkerWroteBeforeReturningArrives`. It uses envelopes, since both messages arrived when the endpoints met directly after the return.

@@ -52,6 +52,7 @@ public final class NodeClock {
   private long monotonicMillis;
   private long ownerConfirmedSeconds;
   private LongUnaryOperator withdrawnEvictionTimes = lifetimeSeconds -> 0;
+  private long withdrawnEstimatedSeconds = Long.MAX_VALUE;
 
   /** The part of the confirmed time that came from a lead, which a correction may take back. */
   private long revocableMillis;
@@ -112,11 +113,20 @@ public final class NodeClock {
     return withdrawnEvictionTimes.applyAsLong(lifetimeSeconds);
   }
 
+  /**
+   * Returns whether the wall clock had reached {@code seconds} only by a jump while the node ran,
+   * before its latest step back since the last run.
+   */
+  public boolean isWithdrawnJump(long seconds) {
+    return seconds - BACKWARD_TOLERANCE_SECONDS > withdrawnEstimatedSeconds;
+  }
+
   /** Precedes the changes that follow from the new reading. */
   private void recordBackwardStep(long previousWallMillis) {
     if (wallMillis < previousWallMillis - BACKWARD_TOLERANCE_SECONDS * 1000) {
       PendingLeads previousLeads = leads.copy();
       long previousConfirmedMillis = confirmedMillis;
+      withdrawnEstimatedSeconds = (confirmedMillis + leads.getDowntimeMillis()) / 1000;
       withdrawnEvictionTimes =
           lifetimeSeconds ->
               Math.min(

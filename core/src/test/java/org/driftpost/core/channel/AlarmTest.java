@@ -19,6 +19,7 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alarms, their acknowledgments, and urgent messages to groups. */
 class AlarmTest extends GroupFixture {
@@ -73,6 +74,24 @@ class AlarmTest extends GroupFixture {
     assertThat(envelopes).extracting(envelope -> envelope.length).containsOnly(340);
     assertThat(listOpen(bob)).hasSize(1);
     assertThat(alice.meetCarrier()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/KB10.md", withExceptions = AssertionError.class)
+  void alarmToABusyListNeedsOnlyUrgentEnvelopes() {
+    bob = addContact("bob");
+    createGroup(true, "bob");
+    for (int count = 0; count < 100; count++) {
+      alice.send("group", "text");
+      alice.meetCarrier();
+    }
+
+    sendAlarm("group");
+    List<byte[]> envelopes = new ArrayList<>(alice.meetCarrier());
+    envelopes.removeIf(envelope -> envelope.length < Envelope.MAX_BYTES);
+    bob.carry(envelopes);
+
+    assertThat(listOpen(bob)).hasSize(1);
   }
 
   @Test

@@ -14,7 +14,6 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Removed rows, stolen cards, and stolen and restored offices. */
 class DepartureTest extends OfficeFixture {
@@ -402,7 +401,6 @@ class DepartureTest extends OfficeFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/HI10.md", withExceptions = AssertionError.class)
   void teamMessageThatAWorkerWroteBeforeReturningArrives() {
     removeRow(north, "asha");
     settle();

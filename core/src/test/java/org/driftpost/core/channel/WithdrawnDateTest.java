@@ -98,12 +98,22 @@ class WithdrawnDateTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "TT6: downtime that reaches a withdrawn date counts as the clock's return to it",
-      withExceptions = AssertionError.class)
   void downtimeAfterACorrectionRevivesNoMessage() {
     TestEndpoint ben = addContact("ben");
     stepDate(3);
+    checkThatDowntimeRevivesNoMessage(ben);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/TT6.md", withExceptions = AssertionError.class)
+  void downtimeAfterTheCorrectionOfAWrongStartRevivesNoMessage() {
+    TestEndpoint ben = addContact("ben");
+    clock.setWallMillis(clock.getWallMillis() + 3 * 1000L * DAY_SECONDS);
+    alice.restart();
+    checkThatDowntimeRevivesNoMessage(ben);
+  }
+
+  private void checkThatDowntimeRevivesNoMessage(TestEndpoint ben) {
     alice.getMessenger().send("ben", "text".getBytes(UTF_8), 6 * HOUR_SECONDS, null);
     stepDate(-3);
     alice.send("ben", "commit");
@@ -262,7 +272,6 @@ class WithdrawnDateTest extends GroupFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/TT9.md", withExceptions = AssertionError.class)
   void memberThatHasAMessageFromALateDateListsItBeforeTheNext() {
     SettableClock authorClock = new SettableClock(clock.getWallMillis());
     alice = new TestEndpoint(authorClock, NETWORK, 1);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param head null in a private message
  * @param finalState its state when the next attempt replaced it; null in the latest
  * @param withdrawnSeconds its {@code createdSeconds} before a correction of the clock, or 0
+ * @param isWithdrawnJump whether that date came from a jump of the clock while the node ran
  */
 public record Attempt(
     long id,
@@ -21,8 +22,10 @@ public record Attempt(
     boolean urgent,
     @Nullable GroupHead head,
     @Nullable State finalState,
-    long withdrawnSeconds) {
+    long withdrawnSeconds,
+    boolean isWithdrawnJump) {
   private static final int HAS_WITHDRAWN_DATE = 1 << 8;
+  private static final int IS_WITHDRAWN_JUMP = 1 << 9;
 
   public Attempt(
       long id,
@@ -32,14 +35,22 @@ public record Attempt(
       boolean urgent,
       @Nullable GroupHead head,
       @Nullable State finalState) {
-    this(id, listNumber, createdSeconds, expirySeconds, urgent, head, finalState, 0);
+    this(id, listNumber, createdSeconds, expirySeconds, urgent, head, finalState, 0, false);
   }
 
   /** Keeps the TTL, as far as it ends by {@code maxExpirySeconds}. */
-  Attempt withDate(long seconds, long maxExpirySeconds, long newWithdrawnSeconds) {
+  Attempt withDate(long seconds, long maxExpirySeconds, long newWithdrawnSeconds, boolean isJump) {
     long newExpirySeconds = Math.min(maxExpirySeconds, seconds + getTtlSeconds());
     return new Attempt(
-        id, listNumber, seconds, newExpirySeconds, urgent, head, finalState, newWithdrawnSeconds);
+        id,
+        listNumber,
+        seconds,
+        newExpirySeconds,
+        urgent,
+        head,
+        finalState,
+        newWithdrawnSeconds,
+        isJump);
   }
 
   long getTtlSeconds() {
@@ -60,7 +71,8 @@ public record Attempt(
         expirySeconds - createdSeconds,
         (finalState == null ? 0 : finalState.ordinal() + 1) << 1
             | (urgent ? 1 : 0)
-            | (withdrawnSeconds == 0 ? 0 : HAS_WITHDRAWN_DATE));
+            | (withdrawnSeconds == 0 ? 0 : HAS_WITHDRAWN_DATE)
+            | (isWithdrawnJump ? IS_WITHDRAWN_JUMP : 0));
     if (withdrawnSeconds != 0) {
       Fields.putVarints(output, withdrawnSeconds);
     }
@@ -74,7 +86,7 @@ public record Attempt(
     long expirySeconds = Fields.getLongVarint(input) + createdSeconds;
     int code = Fields.getVarint(input);
     long withdrawnSeconds = (code & HAS_WITHDRAWN_DATE) == 0 ? 0 : Fields.getLongVarint(input);
-    int stateCode = (code & ~HAS_WITHDRAWN_DATE) >>> 1;
+    int stateCode = (code & ~(HAS_WITHDRAWN_DATE | IS_WITHDRAWN_JUMP)) >>> 1;
     return new Attempt(
         id,
         listNumber,
@@ -83,7 +95,8 @@ public record Attempt(
         (code & 1) != 0,
         decodeHead(input),
         stateCode == 0 ? null : State.values()[stateCode - 1],
-        withdrawnSeconds);
+        withdrawnSeconds,
+        (code & IS_WITHDRAWN_JUMP) != 0);
   }
 
   static void encodeHead(@Nullable GroupHead head, ByteBuffer output) {

@@ -8,6 +8,7 @@ import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.MessageHeader;
+import org.driftpost.core.channel.wire.TeamOrder;
 import org.driftpost.core.time.NodeClock;
 
 /**
@@ -73,14 +74,27 @@ final class AttemptDates {
     return seconds > clock.getWallSeconds() + MAX_LEAD_SECONDS;
   }
 
-  /** Returns whether the wall clock, but not the uptime, has reached the withdrawn date. */
+  /**
+   * Returns whether the wall clock, but not the uptime, has reached the withdrawn date. Downtime
+   * looks the same, and is the likelier cause if the correction only undid a jump.
+   */
   private boolean hasClockReturned(OutboxEntry entry) {
     long seconds = entry.getLatest().withdrawnSeconds() - Epochs.CLOCK_SKEW_SECONDS;
-    return clock.getConfirmedSeconds() < seconds && seconds <= clock.getWallSeconds();
+    long elapsedSeconds =
+        entry.getLatest().isWithdrawnJump()
+            ? clock.getEstimatedSeconds()
+            : clock.getConfirmedSeconds();
+    return elapsedSeconds < seconds && seconds <= clock.getWallSeconds();
   }
 
-  /** A packet states a team's position relative to the time of writing, so it moves with that. */
+  /**
+   * A packet states a team's position as a limited lead over the time of writing. One within that
+   * limit stays, since a member may have accepted the message under the withdrawn date.
+   */
   private void correctTeamOrder(OutboxEntry entry, Map<Long, Long> keysByTeam) {
+    if (TeamOrder.canEncode(entry.getHeader().orderKey(), clock.getWallSeconds())) {
+      return;
+    }
     long teamId = entry.getConversationId();
     long latestKey = keysByTeam.computeIfAbsent(teamId, this::findLatestPresentKey);
     long orderKey = composer.takeTeamKey(teamId, latestKey, clock.getWallSeconds());
@@ -120,7 +134,14 @@ final class AttemptDates {
   private void save(OutboxEntry entry, long writtenSeconds, long seconds, long withdrawnSeconds) {
     long maxExpirySeconds = writtenSeconds + MessageHeader.MAX_AGE_SECONDS;
     entry.setDates(
-        writtenSeconds, entry.getLatest().withDate(seconds, maxExpirySeconds, withdrawnSeconds));
+        writtenSeconds,
+        entry
+            .getLatest()
+            .withDate(
+                seconds,
+                maxExpirySeconds,
+                withdrawnSeconds,
+                clock.isWithdrawnJump(withdrawnSeconds)));
     outbox.saveBody(entry, entry.readText(store));
     outbox.saveProgress(entry);
     composer.markDue(entry);

@@ -35,6 +35,7 @@ public final class Mailbox implements Reconcilable {
   private final MessageCommands commands;
   private final AlarmCommands alarms;
   private final AlarmForwarder alarmForwarder;
+  private final RejoinResender rejoinResender;
   private final ListMessages listMessages;
   private final List<Traffic> traffic;
 
@@ -79,6 +80,7 @@ public final class Mailbox implements Reconcilable {
             store, changes, directory, state, inbox, outbox, gaps, drafts, composer, views);
     alarms = new AlarmCommands(clock, directory, state, inbox, outbox, views);
     alarmForwarder = new AlarmForwarder(store, clock, directory, state, outbox, composer);
+    rejoinResender = new RejoinResender(clock, directory, outbox, composer);
     Routes routes = new Routes(directory);
     listMessages = new ListMessages(store, clock, directory, routes, outbox, orders, receiver);
     MessageTraffic messages =
@@ -146,6 +148,7 @@ public final class Mailbox implements Reconcilable {
   @Override
   public void reconcileGroup(long groupId) {
     reconcileConversation(groupId);
+    rejoinResender.reconcileGroup(groupId);
     if (!directory.contains(groupId)) {
       orders.remove(groupId);
     }

@@ -146,6 +146,9 @@ record MessageTraffic(
         // The answer has changed a query or a void.
         changes.markDevice(device.getId());
       }
+      if (answer == Answer.REFUSED && entry.isToGroup()) {
+        changes.markGroup(entry.getConversationId());
+      }
       // A late answer of a former device ends the copy for the present one.
       long successorId = routes.findSuccessorId(entry, slot);
       if (successorId != 0) {

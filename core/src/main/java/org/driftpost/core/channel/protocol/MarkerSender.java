@@ -17,8 +17,8 @@ import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.platform.AlarmSpace.Access;
+import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,9 @@ public record MarkerSender(
             null);
     boolean isCurrent = true;
     for (SendChain chain : channel.getSession().listCountedChains()) {
-      isCurrent &= channels.isOpen(channel) && sendMarkers(chain, target, space -> findUrgentIndex(channel, chain, space));
+      isCurrent &=
+          channels.isOpen(channel)
+              && sendMarkers(chain, target, space -> findUrgentIndex(channel, chain, space));
     }
     return isCurrent;
   }
@@ -115,7 +117,8 @@ public record MarkerSender(
         int epoch = AddressSpace.getEpoch(space);
         if (schedule.isUrgentDue(urgentIndexes.applyAsInt(space), epoch, nowSeconds)) {
           isCurrent &=
-              store.records.callForAlarm(Access.ALL, () -> trySendMarker(chain, space, target, true));
+              store.records.callForAlarm(
+                  Access.ALL, () -> trySendMarker(chain, space, target, true));
         } else if (schedule.isDue(usedCount, epoch, nowSeconds)) {
           if (schedule.hasSealedMarker() && target.isSettled().test(space)) {
             continue;
@@ -136,7 +139,8 @@ public record MarkerSender(
       return false;
     }
     int usedCount = chain.getCount(space);
-    int index = chain.getMarkerSchedule(space).takeIndex(usedCount, isUrgent, clock.getNowSeconds());
+    int index =
+        chain.getMarkerSchedule(space).takeIndex(usedCount, isUrgent, clock.getNowSeconds());
     target.saver().run();
     int epoch = AddressSpace.getEpoch(space);
     byte[] signatureKey = target.signatureKey();

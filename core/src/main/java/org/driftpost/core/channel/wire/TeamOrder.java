@@ -29,6 +29,12 @@ public final class TeamOrder {
     return position << WRITER_BITS | writerId >>> (Long.SIZE - WRITER_BITS);
   }
 
+  /** Returns whether {@link #computeKey} can give the position of {@code orderKey}. */
+  public static boolean canEncode(long orderKey, long writtenSeconds) {
+    return orderKey >>> WRITER_BITS
+        <= (writtenSeconds + Epochs.MAX_FUTURE_SECONDS) << SUBSECOND_BITS;
+  }
+
   /** Returns whether two writers wrote in the same second, so that neither was the earlier. */
   public static boolean isConcurrent(long firstKey, long secondKey) {
     long difference = firstKey ^ secondKey;
