@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.FileRanges;
 import org.driftpost.core.platform.ForwardingStorage;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
@@ -88,6 +89,11 @@ public final class SharedStorage extends ForwardingStorage {
     // A failed call may have appended a prefix, so the size errs on the large side.
     setSize(name, sizes.get(name) + length);
     super.append(name, source, offset, length);
+  }
+
+  @Override
+  public void readRanges(FileRanges ranges, byte[] target) throws IOException {
+    delegate.readRanges(ranges, target);
   }
 
   @Override
