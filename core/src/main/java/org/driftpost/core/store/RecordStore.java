@@ -423,14 +423,11 @@ public final class RecordStore {
    * would take the {@link AlarmSpace} of a full disk.
    */
   public boolean eraseDeadRecords() {
-    // The reserve exists for this, and a failure in between would leave the bodies on disk.
-    boolean hadReserve = log.deleteReserve();
-    commit();
-    boolean isErased = log.eraseDeadSecrets(true);
-    if (hadReserve) {
-      log.hasDiskSpace(false);
-    }
-    return isErased;
+    return createErasure().runPart(Long.MAX_VALUE) == Erasure.Result.FINISHED;
+  }
+
+  public Erasure createErasure() {
+    return new Erasure(this, log);
   }
 
   /**
@@ -447,7 +444,7 @@ public final class RecordStore {
         // The erasure may have to copy the commit, which is large if it replaces bodies.
         if (!log.hasFreeBytes(2 * (stagedBytes + segmentBytes))) {
           commit();
-          log.eraseDeadSecrets(false);
+          log.eraseDeadSecrets(Long.MAX_VALUE, Long.MAX_VALUE);
           log.hasDiskSpace(true);
         }
         partStartBytes = committedBytes + staged.getMaxEntryBytes();

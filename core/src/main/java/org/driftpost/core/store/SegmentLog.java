@@ -183,18 +183,32 @@ final class SegmentLog {
     }
   }
 
-  /** Returns false, with nothing erased, if the erasure would cost the alarm space. */
-  boolean eraseDeadSecrets(boolean rotatesKey) {
+  long getHeadSequence() {
+    return segments.getHead().sequence;
+  }
+
+  /** Erases a part of at most about {@code maxBytes}, from segments up to {@code lastSequence}. */
+  Erasure.Result eraseDeadSecrets(long lastSequence, long maxBytes) {
     checkNotFailed();
     try {
       if (compactor.doesErasureNeedAlarmSpace()) {
-        return false;
+        return Erasure.Result.NO_DISK_SPACE;
       }
-      compactor.eraseDeadSecrets();
-      if (rotatesKey) {
-        segments.storage.rotateKey();
+      return compactor.eraseDeadSecrets(lastSequence, maxBytes)
+          ? Erasure.Result.FINISHED
+          : Erasure.Result.UNFINISHED;
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  /** Returns whether the rotation has finished. */
+  boolean rotateKey(boolean isFirstPart, long maxBytes) {
+    try {
+      if (isFirstPart) {
+        segments.storage.startKeyRotation();
       }
-      return true;
+      return segments.storage.continueKeyRotation(maxBytes);
     } catch (IOException e) {
       throw recordFailure(e);
     }

@@ -2,6 +2,7 @@ package org.driftpost.replay.disk;
 
 import static org.driftpost.replay.disk.TokenBuffer.MAX_LITERAL_BYTES;
 
+import java.nio.ByteBuffer;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.SharedStorage;
 
@@ -119,7 +120,13 @@ final class SimulatedFile {
         opaque
             ? limit
             : start + (cacheFile ? Math.max(1, CacheItem.getStoredLength(source[start])) : 1);
-    while (next < limit && getItemLength(source, offset, next, end) == 0) {
+    if (!cacheFile) {
+      next = Math.max(next, offset + TYPE_TO_BODY_BYTES);
+    }
+    // The type's test comes first, since it rejects nearly every byte of a log.
+    while (next < limit
+        && ((!cacheFile && source[next - TYPE_TO_BODY_BYTES] != ENVELOPE_TYPE_CODE)
+            || getItemLength(source, offset, next, end) == 0)) {
       next++;
     }
     return Math.min(next, limit) - start;
@@ -147,6 +154,43 @@ final class SimulatedFile {
     while (!sink.isFull()) {
       buffer.decodeNext(sink);
     }
+  }
+
+  /** Returns the offset of the tokens from which a read at {@code position} would start. */
+  int prefetchSeekPoint(int position) {
+    return position < size ? seekPoints.getTokenOffset(seekPoints.findPoint(position)) : 0;
+  }
+
+  /** Returns the item that is exactly this range of the file, or {@link SharedItems#ABSENT}. */
+  int findItem(int position, int length) {
+    if (length == 0) {
+      return SharedItems.ABSENT;
+    }
+    int point = seekPoints.findPoint(position);
+    int offset = seekPoints.getTokenOffset(point);
+    int skippedBytes = position - seekPoints.getPosition(point);
+    // The tokens are decoded where they are, since copying so few bytes takes longer.
+    ByteBuffer slab;
+    while (offset < tokens.size && (slab = tokens.findSlab(offset)) != null) {
+      int slabStart = tokens.getSlabOffset(offset) - offset;
+      int chunkEnd = (offset | (ChunkPool.CHUNK_BYTES - 1)) + 1;
+      while (offset < chunkEnd) {
+        int word =
+            offset + Integer.BYTES <= chunkEnd
+                ? slab.getInt(slabStart + offset)
+                : tokens.readInt(offset);
+        int token = TokenBuffer.decodeToken(word);
+        int contentBytes = token >= 0 ? items.getLength(token) : -token;
+        if (skippedBytes < contentBytes) {
+          return skippedBytes == 0 && token >= 0 && contentBytes == length
+              ? token
+              : SharedItems.ABSENT;
+        }
+        skippedBytes -= contentBytes;
+        offset += TokenBuffer.getTokenBytes(word);
+      }
+    }
+    return SharedItems.ABSENT;
   }
 
   void writeContent(ContentSink sink) {
