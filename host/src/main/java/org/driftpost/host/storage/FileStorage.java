@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -135,7 +136,7 @@ public class FileStorage implements Storage, Closeable {
   }
 
   long getSizeOnDisk(String name) throws IOException {
-    return getChannel(name, false).size();
+    return callForReading(name, FileChannel::size);
   }
 
   @Override
@@ -188,13 +189,33 @@ public class FileStorage implements Storage, Closeable {
 
   void readFully(String name, long position, byte[] target, int offset, int length)
       throws IOException {
-    FileChannel channel = getChannel(name, false);
     ByteBuffer buffer = ByteBuffer.wrap(target, offset, length);
     while (buffer.hasRemaining()) {
-      if (channel.read(buffer, position + buffer.position() - offset) < 0) {
+      long filePosition = position + buffer.position() - offset;
+      if (callForReading(name, channel -> channel.read(buffer, filePosition)) < 0) {
         throw new EOFException(name + " ends before byte " + (position + length));
       }
     }
+  }
+
+  private interface ReadOperation {
+    long apply(FileChannel channel) throws IOException;
+  }
+
+  /** A disk that has become read-only no longer opens a closed cache file for writing. */
+  private long callForReading(String name, ReadOperation operation) throws IOException {
+    FileChannel channel;
+    try {
+      channel = getChannel(name, false);
+    } catch (FileSystemException e) {
+      if (!isCacheFile(name)) {
+        throw e;
+      }
+      try (FileChannel temporary = FileChannel.open(directory.resolve(name), READ)) {
+        return operation.apply(temporary);
+      }
+    }
+    return operation.apply(channel);
   }
 
   @Override
@@ -313,16 +334,17 @@ public class FileStorage implements Storage, Closeable {
     if (channel == null) {
       checkAtItsPath();
       Path file = directory.resolve(name);
-      channel =
-          create
-              ? PrivateFiles.openOrCreate(file)
-              : FileChannel.open(file, READ, writable ? WRITE : READ);
+      channel = create ? PrivateFiles.openOrCreate(file) : openExisting(file);
       channels.put(name, channel);
       if (cacheChannels.size() > MAX_OPEN_CACHE_FILES) {
         closeChannel(cacheChannels.keySet().iterator().next());
       }
     }
     return channel;
+  }
+
+  FileChannel openExisting(Path file) throws IOException {
+    return FileChannel.open(file, READ, writable ? WRITE : READ);
   }
 
   private Map<String, FileChannel> getChannels(String name) {

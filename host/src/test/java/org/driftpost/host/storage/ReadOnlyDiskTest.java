@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -124,6 +126,23 @@ class ReadOnlyDiskTest {
 
       byte[] content = new byte[1];
       storage.read("cache-1", 0, content, 0, 1);
+      assertThat(content).containsExactly(7);
+    }
+  }
+
+  @Test
+  void cacheFileThatIsNotOpenCanBeRead() throws IOException {
+    Files.write(root.resolve("cache-1"), new byte[] {7});
+    try (FileStorage storage =
+        new FileStorage(root) {
+          @Override
+          FileChannel openExisting(Path file) throws IOException {
+            throw new FileSystemException(file.toString(), null, "Read-only file system");
+          }
+        }) {
+      byte[] content = new byte[(int) storage.getSize("cache-1")];
+      storage.read("cache-1", 0, content, 0, 1);
+
       assertThat(content).containsExactly(7);
     }
   }

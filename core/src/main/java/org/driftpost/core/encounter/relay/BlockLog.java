@@ -377,13 +377,26 @@ final class BlockLog {
       if (!droppedSegments.isEmpty()
           && (blockCount == 0 || droppedBytes > limitBytes / DROPPED_DIVISOR)) {
         removeSegment(droppedSegments.getFirst());
-      } else if (blockCount > 0) {
+      } else if (blockCount > 0 && (tryDeleteVictimFile() || isDiskWritable())) {
         evictSegment();
       } else {
         return false;
       }
     }
     return true;
+  }
+
+  /** Tells one undeletable file, which must not stop the log, from a read-only disk. */
+  private boolean isDiskWritable() {
+    String name = BLOCK_PREFIX + "probe";
+    try {
+      storage.append(name, new byte[1], 0, 1);
+      return true;
+    } catch (IOException readOnly) {
+      return false;
+    } finally {
+      storage.tryDelete(name);
+    }
   }
 
   /** Drops the blocks of one segment, and returns their number. The log must have a block. */

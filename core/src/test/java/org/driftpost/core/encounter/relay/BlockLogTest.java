@@ -272,6 +272,23 @@ class BlockLogTest {
   }
 
   @Test
+  void uploadToAFullLogOnAReadOnlyDiskDisplacesNoBlock() {
+    while (relay.node.getCounters().get(Counter.ENVELOPES_EVICTED) == 0) {
+      uploadOthers(400);
+    }
+
+    // One of these rounds starts with less than a block of free space.
+    for (int round = 0; round < 40; round++) {
+      uploadOthers(1);
+      int initialCount = relay.node.getStatus().envelopeCount();
+      relay.storage.failAfter(0);
+      uploadOthers(1);
+      assertThat(relay.node.getStatus().envelopeCount()).isEqualTo(initialCount);
+      relay.storage.failAfter(Long.MAX_VALUE);
+    }
+  }
+
+  @Test
   void lastUploadUnderADateThatIsTooLateIsDeletedDespiteDailyRestarts() {
     long wallMillis = network.clock.getWallMillis();
     network.clock.setWallMillis(wallMillis + 365 * 86_400_000L);
