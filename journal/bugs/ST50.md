@@ -13,3 +13,5 @@
 **Test.** `ResendMigrationTest.messageThatAnEarlierReleaseForgotIsNotReportedAsLost` is expected to fail; `restore_reports_old_messages_as_lost.py`.
 
 **Outcome.** Fixed by [the upgrade](../upgrade.md): the loss query skips the messages of 0.3.0 and earlier, which also hides their true losses. Test: `ResendMigrationTest.messageThatAnEarlierReleaseForgotIsNotReportedAsLost`. `messageOfAnEarlierReleaseThatABackupLacksIsReportedAsLost` shows what remains, and is expected to fail.
+
+**Over 1,000 lost messages.** The query covered only the last 1,000, so earlier lost ones stayed `delivered`. It now takes a further page whenever a loss lies among the oldest 100 that it has covered, which costs 4 bytes for each message. Test: `LossQueryTest`.

@@ -72,6 +72,19 @@ class OpenRestoreBugTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "KB7: a restored node cannot know whether its lost disk has received a message",
+      withExceptions = AssertionError.class)
+  void messageFromAContactThatHasNotHeardOfTheRestoreIsHandedOut() {
+    restore(alice, alice.storage.copy());
+
+    ben.send("alice", "new");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(alice.receiveTexts()).containsExactly("new");
+  }
+
+  @Test
   void listMemberAddedAfterTheBackupSurvivesARestore() {
     TestEndpoint cai = addContact("cai");
     createGroup(true, "ben");

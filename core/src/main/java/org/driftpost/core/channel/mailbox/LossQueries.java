@@ -34,8 +34,11 @@ final class LossQueries implements Traffic {
   private static final byte CODE = 1;
   private static final int MAX_QUERY_ID_COUNT = (Messenger.MAX_MESSAGE_BYTES - 1) / Integer.BYTES;
 
-  /** Bounds the airtime that one restore costs each contact. */
-  private static final int MAX_MESSAGE_COUNT = 1000;
+  /** Bounds the airtime that one restore costs each contact, beyond the lost messages. */
+  private static final int PAGE_MESSAGE_COUNT = 1000;
+
+  /** A loss this close to the end of a page shows that the backup may precede the next page. */
+  private static final int PAGE_MARGIN_COUNT = 100;
 
   /** A later loss cannot be resent, and the recipient may have forgotten the ID. */
   private static final long MAX_AGE_SECONDS =
@@ -137,7 +140,7 @@ final class LossQueries implements Traffic {
     List<OutboxEntry> acknowledged = listAcknowledgedEarlier(device);
     acknowledged.sort(Comparator.comparingLong(entry -> -entry.getHeader().position()));
     List<OutboxEntry> open =
-        new ArrayList<>(acknowledged.subList(0, Math.min(MAX_MESSAGE_COUNT, acknowledged.size())));
+        new ArrayList<>(acknowledged.subList(0, countQueried(acknowledged, device)));
     open.removeIf(entry -> isAnswered(entry, device));
 
     List<Query> queries = new ArrayList<>(0);
@@ -154,6 +157,24 @@ final class LossQueries implements Traffic {
       queries.add(new Query(item, body));
     }
     return queries;
+  }
+
+  /**
+   * Returns how many of {@code newestFirst} lie in the pages that the known losses have reached.
+   */
+  private int countQueried(List<OutboxEntry> newestFirst, Device device) {
+    int count = PAGE_MESSAGE_COUNT;
+    for (int index = count - PAGE_MARGIN_COUNT; index < newestFirst.size(); index++) {
+      OutboxEntry entry = newestFirst.get(index);
+      if (entry.getDeliveries().has(getPresentSlot(entry, device).subject(), Deliveries.LOST)) {
+        count = ((index + PAGE_MARGIN_COUNT) / PAGE_MESSAGE_COUNT + 1) * PAGE_MESSAGE_COUNT;
+      }
+    }
+    return Math.min(count, newestFirst.size());
+  }
+
+  private Slot getPresentSlot(OutboxEntry entry, Device device) {
+    return Objects.requireNonNull(routes.findSlot(entry, device, device.getPeerIncarnation()));
   }
 
   private List<OutboxEntry> listAcknowledgedEarlier(Device device) {
@@ -187,8 +208,7 @@ final class LossQueries implements Traffic {
 
   /** A message that is already known to be lost stays so until it is acknowledged again. */
   private boolean isAnswered(OutboxEntry entry, Device device) {
-    Slot present =
-        Objects.requireNonNull(routes.findSlot(entry, device, device.getPeerIncarnation()));
+    Slot present = getPresentSlot(entry, device);
     return entry.getDeliveries().has(present, Deliveries.ACKNOWLEDGED)
         || entry.getDeliveries().has(present.subject(), Deliveries.LOST);
   }
