@@ -7,7 +7,7 @@ sent an alarm to nobody without a sign, or not to the present team, supervisor o
 |---|---|---|
 | When is a recipient replaced? | At each use, from the stored choice and the facts (`AlarmRouter`) | Rewriting the choice in the reconciler: the result would depend on the order of arrival, need space, and not repair what 0.5.0 has stored |
 | How does a phone know its supervisor? | The token hash 1 in the office's unsigned Bind, a field that was 0 there | Guessing from the unsigned log: it also has supervised workers and former teammates. A new kind of fact: it needs its own rules for restores, which a Bind has |
-| Which office is the present one? | That of the latest card. For cards from before 0.6.0, the one that was heard last | Telling a departed phone: its keys are erased at once, and it may be a thief's |
+| Which office is the present one? | That of the latest card. For cards from before 0.6.0, the one that was heard last | Relying on the office's notice of a deleted row: it is sent once, and can be lost ([RO1](bugs/RO1.md)) |
 | When is a chosen recipient dropped? | When it refuses and has a successor, or its own office names another that answers. A later card only adds that office's successors | At a later card, as in the first version: the card may be for a secondment, whose end nothing reports ([TA1](bugs/TA1.md)). At once: a new channel takes days, and a void card never connects |
 | An earlier office's contacts | They get the alarm, with a warning until the owner removes them or chooses that office itself anew | Trusting each one that is chosen anew ([AR1](bugs/AR1.md)). Clearing the warning at any save: adding one recipient would hide it. Trusting an office that was heard after the later card: it often deletes the row days later, and an idle one is never heard |
 | An alarm that has reached nobody | `AlarmForwarder` keeps it pending for each present holder of its role ([TA5](bugs/TA5.md), [TV1](bugs/TV1.md)) | Letting the former team accept it: a removed phone may be a thief's |
@@ -25,7 +25,7 @@ With the first version, real daemons of 0.5.0 were left with a former team, a de
 
 ## Limits
 
-- A phone whose row is deleted, and that gets no other card, is not told. It warns only once a message has had no answer for a week. The same holds for a secondment's office, so an owner who keeps only that one's recipients loses the first alarm after its end.
+- A phone that misses the notice of its deleted row, and gets no other card, warns only once a message has had no answer for a week.
 - An office that runs 0.5.0 marks no supervisor, so there a departed one raises the warning, and a former one stays.
 - A supervisor who was chosen with 0.5.0, and stays on the staff in another role, gets alarms beside the present one.
 - Nothing tells an author that a recipient has restored an old backup, and awaits its office's decision.

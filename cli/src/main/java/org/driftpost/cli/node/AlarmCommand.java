@@ -63,6 +63,7 @@ public final class AlarmCommand {
     return switch (recipient.path("unreachable_reason").asText()) {
       case "former_office" ->
           "An alarm may not arrive, since this belongs to an earlier card's office";
+      case "row_deleted" -> "An alarm may not arrive, since this one's office has deleted your row";
       case "departed" -> "An alarm may bring no help, since this person has left the office";
       case "unanswered" -> "An alarm may not arrive, since this or its office has not answered";
       default -> "No alarm can leave now for";

@@ -42,9 +42,6 @@ class AlarmConvergenceTest extends OfficeFixture {
   private static final int CATCH_UP_HOURS = 4 * 24;
   private static final List<String> TEAMS = List.of("Red", "Red", "Blue", "");
 
-  /** South's contacts on the phone of a seconded worker. */
-  private static final Set<String> HOST_NAMES = Set.of("South", "Host", "Guests");
-
   private enum Role {
     TEAM,
     SUPERVISOR,
@@ -401,11 +398,7 @@ class AlarmConvergenceTest extends OfficeFixture {
             || (worker.hasSecondCard && recipient.problem() != AlarmRecipient.Problem.REFUSED)) {
           sendAlarm(worker, name, text + name);
         }
-        // No office tells a phone that its row is deleted. North's role holders must get that
-        // alarm.
-        boolean isOfEndedSecondment =
-            !worker.isSeconded && host != null && HOST_NAMES.contains(name);
-        if (recipient.isReachable() && !isOfEndedSecondment) {
+        if (recipient.isReachable()) {
           authorsByText.put(text + name, worker);
         }
       }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Asha and Bina are in the team Red, Chet is in Blue, and Sita supervises Asha. */
 class AlarmRecipientTest extends OfficeFixture {
@@ -103,6 +104,49 @@ class AlarmRecipientTest extends OfficeFixture {
     chooseRecipients("South", "Dev", "Bina");
 
     assertThat(describeRecipients()).containsExactly("South", "Dev", "Bina FORMER_OFFICE");
+  }
+
+  @Test
+  void deletedRowIsReportedUntilTheWorkerReturns() {
+    chooseRecipients("North", "Red", "Sita");
+
+    removeRow(north, "asha");
+    north.restart();
+    settle();
+    asha.restart();
+
+    assertThat(describeRecipients())
+        .containsExactly("North ROW_DELETED", "Red ROW_DELETED", "Sita ROW_DELETED");
+
+    putRows(north, createRow("Asha", "Red", "sita"));
+    scanCard(asha, north, "asha");
+    settle();
+    settle();
+
+    assertThat(describeRecipients()).containsExactly("North", "Red", "Sita");
+  }
+
+  @Test
+  void replacedPhoneIsNotToldOfADeletion() {
+    chooseRecipients("North");
+
+    north.getMessenger().replaceContact("Asha");
+    removeRow(north, "asha");
+    settle();
+
+    assertThat(describeRecipients()).containsExactly("North");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/RO1.md", withExceptions = AssertionError.class)
+  void deletedRowIsReportedToAPhoneThatWasOffForFourDays() {
+    chooseRecipients("North");
+
+    removeRow(north, "asha");
+    exchangeAll(4 * 24, asha);
+    settle();
+
+    assertThat(describeRecipients()).containsExactly("North ROW_DELETED");
   }
 
   @Test

@@ -16,6 +16,8 @@ public record AlarmRecipient(Contact contact, @Nullable Problem problem) {
     WAITING,
     /** It belongs to an office that the owner's later card may have replaced. */
     FORMER_OFFICE,
+    /** It belongs to an office that has deleted the owner's row. */
+    ROW_DELETED,
     /** It has left its office since it was chosen, but stays a contact by an invitation. */
     DEPARTED,
     /** It has been silent for a week, or it or its office has not answered a handshake. */

@@ -10,9 +10,10 @@ import org.driftpost.core.channel.wire.Fields;
  *
  * @param officeIds the devices whose cards the owner has accepted, the latest first; a device
  *     repeats if another is between
+ * @param deletions the offices that have reported the deletion of the owner's row
  */
-public record AlarmChoices(List<Choice> choices, List<Long> officeIds) {
-  public static final AlarmChoices NONE = new AlarmChoices(List.of(), List.of());
+public record AlarmChoices(List<Choice> choices, List<Long> officeIds, List<Deletion> deletions) {
+  public static final AlarmChoices NONE = new AlarmChoices(List.of(), List.of(), List.of());
 
   /**
    * A chosen contact or group.
@@ -22,6 +23,9 @@ public record AlarmChoices(List<Choice> choices, List<Long> officeIds) {
    * @param role what a person was to the owner at that time
    */
   record Choice(long contactId, int officeCount, Role role) {}
+
+  /** {@code seconds} is the time of the report by the office's clock. */
+  record Deletion(long officeId, long seconds) {}
 
   /** The ordinal is stored. */
   enum Role {
@@ -44,7 +48,20 @@ public record AlarmChoices(List<Choice> choices, List<Long> officeIds) {
     if (ids.indexOf(officeId) != 0) {
       ids.add(0, officeId);
     }
-    return new AlarmChoices(choices, ids);
+    return new AlarmChoices(choices, ids, listOtherDeletions(officeId));
+  }
+
+  /** Returns these choices with the report that {@code officeId} has deleted the owner's row. */
+  public AlarmChoices withDeletion(long officeId, long seconds) {
+    List<Deletion> changed = listOtherDeletions(officeId);
+    changed.add(new Deletion(officeId, seconds));
+    return new AlarmChoices(choices, officeIds, changed);
+  }
+
+  private List<Deletion> listOtherDeletions(long officeId) {
+    List<Deletion> others = new ArrayList<>(deletions);
+    others.removeIf(deletion -> deletion.officeId() == officeId);
+    return others;
   }
 
   public void encode(ByteBuffer output) {
@@ -52,6 +69,10 @@ public record AlarmChoices(List<Choice> choices, List<Long> officeIds) {
     Ids.encode(output, officeIds);
     for (Choice choice : choices) {
       Fields.putVarints(output, choice.officeCount(), choice.role().ordinal());
+    }
+    Fields.putVarint(output, deletions.size());
+    for (Deletion deletion : deletions) {
+      Fields.putVarints(output.putLong(deletion.officeId()), deletion.seconds());
     }
   }
 
@@ -67,6 +88,10 @@ public record AlarmChoices(List<Choice> choices, List<Long> officeIds) {
               ? new Choice(id, Fields.getVarint(input), Role.values()[Fields.getVarint(input)])
               : new Choice(id, 0, Role.UNKNOWN));
     }
-    return new AlarmChoices(choices, officeIds);
+    List<Deletion> deletions = new ArrayList<>(0);
+    for (int count = input.hasRemaining() ? Fields.getVarint(input) : 0; count > 0; count--) {
+      deletions.add(new Deletion(input.getLong(), Fields.getLongVarint(input)));
+    }
+    return new AlarmChoices(choices, officeIds, deletions);
   }
 }

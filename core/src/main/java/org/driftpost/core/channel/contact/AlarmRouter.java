@@ -51,7 +51,11 @@ public final class AlarmRouter {
       }
     }
     List<Target> sorted = new ArrayList<>(targets.values());
-    sorted.sort(Comparator.comparing(target -> target.problem() == Problem.FORMER_OFFICE));
+    sorted.sort(
+        Comparator.comparing(
+            target ->
+                target.problem() == Problem.FORMER_OFFICE
+                    || target.problem() == Problem.ROW_DELETED));
     return sorted;
   }
 
@@ -100,7 +104,7 @@ public final class AlarmRouter {
       choices.add(
           choice != null ? choice : new Choice(id, officeIds.size(), getRole(id, officeId)));
     }
-    return new AlarmChoices(new ArrayList<>(choices), officeIds);
+    return new AlarmChoices(new ArrayList<>(choices), officeIds, stored.deletions());
   }
 
   private static List<Long> listIds(List<Target> targets) {
@@ -192,7 +196,7 @@ public final class AlarmRouter {
   }
 
   /**
-   * No office tells a phone that its row is gone, so a later card is the only sign of a transfer.
+   * An office's report of a deleted row can be lost, so a later card is a sign of a transfer too.
    * An owner who has chosen the earlier office itself since that card works for both.
    */
   private boolean isFormerOffice(long officeId, long latestId) {
@@ -260,6 +264,9 @@ public final class AlarmRouter {
     if (!directory.acceptsAlarm(contactId)) {
       return Problem.REFUSED;
     }
+    if (!isOfFormerOffice && hasDeletedRow(officeId)) {
+      return Problem.ROW_DELETED;
+    }
     List<Device> devices = directory.listReachableDevices(contactId);
     if (devices.isEmpty()) {
       return Problem.WAITING;
@@ -274,6 +281,17 @@ public final class AlarmRouter {
             && (officeDevice == null || officeDevice.isConnected())
         ? null
         : Problem.UNANSWERED;
+  }
+
+  /** An office that is heard after its report has taken the worker back, or was restored. */
+  private boolean hasDeletedRow(long officeId) {
+    Device office = directory.devices().find(officeId);
+    return office != null
+        && stored.deletions().stream()
+            .anyMatch(
+                deletion ->
+                    deletion.officeId() == officeId
+                        && office.getZones().getPeerSeconds() <= deletion.seconds());
   }
 
   private boolean isAnswering(Device device) {

@@ -140,6 +140,12 @@ public record Directory(
     return contact == null ? null : contact.staffEntry;
   }
 
+  /** At an office, returns whether the device is that of a worker whose row is deleted. */
+  public boolean isDepartedWorker(long deviceId) {
+    return contacts.listUsers(deviceId).stream()
+        .anyMatch(contact -> contact.staffEntry != null && !contact.isListed());
+  }
+
   /** Returns whether the owner has accepted the device's card, and the network file allows it. */
   public boolean isOffice(long deviceId) {
     return rules.isOffice(deviceId);

@@ -14,6 +14,7 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
 /** Loads and connects the parts that store, send and receive messages, and runs their tasks. */
 public final class Mailbox implements Reconcilable {
@@ -36,6 +37,7 @@ public final class Mailbox implements Reconcilable {
   private final AlarmCommands alarms;
   private final AlarmForwarder alarmForwarder;
   private final RejoinResender rejoinResender;
+  private final DepartureNotices departureNotices;
   private final ListMessages listMessages;
   private final List<Traffic> traffic;
 
@@ -81,6 +83,7 @@ public final class Mailbox implements Reconcilable {
     alarms = new AlarmCommands(clock, directory, state, inbox, outbox, views);
     alarmForwarder = new AlarmForwarder(store, clock, directory, state, outbox, composer);
     rejoinResender = new RejoinResender(clock, directory, outbox, composer);
+    departureNotices = new DepartureNotices(changes, directory, state);
     Routes routes = new Routes(directory);
     listMessages = new ListMessages(store, clock, directory, routes, outbox, orders, receiver);
     MessageTraffic messages =
@@ -91,6 +94,7 @@ public final class Mailbox implements Reconcilable {
             messages,
             new AlarmAcknowledgments(
                 store, clock, changes, directory, routes, outbox, inbox, messages),
+            departureNotices,
             new Voids(changes, directory, routes, outbox),
             new LossQueries(clock, changes, receipts, routes, outbox, inbox));
   }
@@ -166,6 +170,11 @@ public final class Mailbox implements Reconcilable {
   public void reconcileDevice(long deviceId) {
     receiver.releaseHeld(deviceId);
     alarmForwarder.markDue();
+  }
+
+  @Override
+  public byte @Nullable [] findLastNotice(long deviceId) {
+    return departureNotices.findNotice(deviceId);
   }
 
   @Override

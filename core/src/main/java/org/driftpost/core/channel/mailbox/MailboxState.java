@@ -236,6 +236,11 @@ public final class MailboxState {
     saveIfPossible();
   }
 
+  void setRowDeleted(long officeId, long seconds) {
+    alarmChoices = alarmChoices.withDeletion(officeId, seconds);
+    saveIfPossible();
+  }
+
   private void save() {
     recordId = store.put(recordId, RecordType.MAILBOX, Fields.encode(this::encode), encodeState());
   }

@@ -276,11 +276,23 @@ public final class Reconciler implements Readiness {
     }
   }
 
+  private void sendLastNotices(Device device) {
+    for (Reconcilable part : parts) {
+      byte[] notice = part.findLastNotice(device.getId());
+      if (notice != null) {
+        dispatcher.sender().sendLastNotice(device, notice);
+      }
+    }
+  }
+
   private void reconcileDevice(Device device) {
     KeyPolicy policy = keyPolicies.apply(device.getId());
     if (policy == KeyPolicy.ERASE && clock.getNowSeconds() < postponedUntilSeconds) {
       policy = KeyPolicy.PAUSE;
       retryLater(device.getId());
+    }
+    if (policy == KeyPolicy.ERASE && device.hasKeys() && isReady()) {
+      sendLastNotices(device);
     }
     if (!connections.applyPolicy(device, policy, isReady())) {
       retryLater(device.getId());

@@ -10,6 +10,7 @@ import org.driftpost.core.channel.device.Session;
 import org.driftpost.core.channel.device.ZoneResolver;
 import org.driftpost.core.channel.protocol.Bundle.Entry;
 import org.driftpost.core.channel.protocol.Bundle.Reason;
+import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.MessageHeader;
@@ -105,6 +106,19 @@ public final class BundleSealer {
     return kind.mayUseAlarmReserve()
         ? store.records.callForAlarm(access, () -> trySeal(channel, bundle, 0))
         : trySeal(channel, bundle, Dispatcher.ALARM_RESERVE_BYTES);
+  }
+
+  /** Seals a notice that has no transmission, unless the device lacks keys or the store space. */
+  void sealOnce(Device device, byte[] notice) {
+    SendChain chain = device.getSession().getSendChain();
+    int[] destinations = zones.getDestinations(device);
+    store.commitIfStagingIsFull();
+    if (chain != null && sealer.canSend(chain, destinations, 0, Dispatcher.ALARM_RESERVE_BYTES)) {
+      Sealer.Payload payload = new Sealer.Payload(packets.createNotice(device, notice), 0);
+      for (int zone : destinations) {
+        sealer.sendNext(device, chain, payload, zone, Priority.ORDINARY);
+      }
+    }
   }
 
   private boolean trySeal(Channel channel, Bundle bundle, int reserveBytes) {

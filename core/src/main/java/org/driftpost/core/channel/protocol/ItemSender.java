@@ -74,6 +74,11 @@ public final class ItemSender {
     this.changes = changes;
   }
 
+  /** Seals a notice that is neither repeated nor withdrawn. The caller then erases the keys. */
+  public void sendLastNotice(Device device, byte[] notice) {
+    sealer.sealOnce(device, notice);
+  }
+
   /** Makes the scheduler examine all of the device's transmissions at its next run. */
   void requestScan(Device device) {
     Transmissions.Queue queue = transmissions.findQueue(device);

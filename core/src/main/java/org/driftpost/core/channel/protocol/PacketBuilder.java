@@ -35,6 +35,11 @@ public record PacketBuilder(
         .withStatus(createStatus(channel));
   }
 
+  Packet createNotice(Channel channel, byte[] body) {
+    return addHeader(channel, Packet.createNotice(body, clock.getNowSeconds()))
+        .withStatus(createStatus(channel));
+  }
+
   public Packet createHandshake(Channel channel, byte[] message) {
     return addHeader(channel, Packet.createHandshake(message, clock.getNowSeconds()))
         .withStatus(createStatus(channel));

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.protocol;
 
 import org.driftpost.core.channel.device.Device;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A package above the protocol, as the reconciler drives it. Every method only stages, and may call
@@ -20,6 +21,11 @@ public interface Reconcilable {
 
   /** Called for each marked device while the node may deliver, before its items are collected. */
   default void reconcileDevice(long deviceId) {}
+
+  /** Returns a notice to seal once, before the device's keys are erased; or null. */
+  default byte @Nullable [] findLastNotice(long deviceId) {
+    return null;
+  }
 
   /** Called when a restore is detected, possibly on a full disk and without a trusted clock. */
   default void handleRestoreRequest() {}

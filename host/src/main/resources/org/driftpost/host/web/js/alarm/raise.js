@@ -72,7 +72,7 @@ function reportResult(result, input) {
   const code = findPositionError(result, input);
   const success = describeAll('alarm.raised', selectSent(null));
   const problems = [
-    describeAll('alarm.doubtful', selectSent('former_office', 'departed', 'unanswered')),
+    describeAll('alarm.doubtful', selectSent('former_office', 'row_deleted', 'departed', 'unanswered')),
     describeAll('alarm.waiting', selectSent('waiting')),
     describeAll('alarm.refused', result.refused),
     describeAll('alarm.not_urgent', result.sent.filter(({ urgent }) => urgent === false)),

@@ -30,7 +30,7 @@ function createSentItem(alarm) {
 function createUnreachableItem(contact) {
   const { name, unreachable_reason: reason } = contact;
   const condition = getCondition(contact);
-  const hasOwnCause = condition !== 'established' && reason !== 'former_office';
+  const hasOwnCause = condition !== 'established' && !['former_office', 'row_deleted'].includes(reason);
   const key = ['refused', 'waiting'].includes(reason) ? 'alarm.unreachable' : 'alarm.may_not_reach';
   const openDetails = () =>
     hasOwnCause && getConversation(contact.contact_id)
