@@ -74,6 +74,20 @@ class FullDiskAlarmTest {
     assertThat(clinic.storage.containsBytes("to be erased".getBytes(UTF_8))).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void positionInAnotherZoneIsStored(boolean isStationary) throws IOException {
+    TestDevice phone = new TestNetwork(TestNetwork.createBuilder(2).build(), 1).addPhone(0);
+    fillDisk(phone);
+
+    phone.node.setPosition(TestNetwork.getPosition(1));
+    phone.node.setStationary(isStationary);
+    phone.restartAfterPowerLoss();
+
+    assertThat(phone.node.getStatus().currentZone()).isOne();
+    assertThat(phone.storage.getWidestAlarmAccess()).isEqualTo(Access.INCOMING);
+  }
+
   private void passEnvelopes(TestDevice sender, TestDevice recipient, boolean usesCarrier) {
     if (usesCarrier) {
       network.meet(sender, carrier);
