@@ -10,11 +10,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.ApiRequest;
 import org.driftpost.host.api.MessageListing;
 import org.driftpost.host.api.Route;
@@ -249,6 +251,9 @@ public final class MailboxCommands {
     void listMessages(Route route, ObjectNode parameters) throws IOException {
       checkUsage(limit == null || limit > 0, "--limit must be at least 1");
       checkUsage(cursor == null || cursor >= 0, "--after must not be negative");
+      if (contactName != null) {
+        checkContactName(contactName);
+      }
       parameters.put("contact", contactName).put("limit", limit).put("after", cursor);
       MessageListing listing =
           MessageListing.open(new ApiRequest(route, parameters), page -> execute(route, page));
@@ -269,6 +274,26 @@ public final class MailboxCommands {
         lines.forEach(csv ? getCommandLine().getOut()::print : this::printLine);
         lines.clear();
       } while (listing.hasNextPage() && !getCommandLine().getOut().checkError());
+    }
+
+    /** A program, which asks for JSON, may poll a contact that is not yet added or is erased. */
+    private void checkContactName(String name) {
+      try {
+        execute(Route.LIST_CONTACTS, createObject().put("name", name));
+      } catch (ApiError | RefusedException error) {
+        if (!ApiError.convertException(error).getCode().equals("unknown_contact")) {
+          throw error;
+        }
+        // A removed contact's messages keep its name.
+        ObjectNode query = createObject().put("contact", name).put("limit", 1);
+        if (Stream.of(Route.LIST_INBOX, Route.LIST_OUTBOX)
+            .allMatch(route -> execute(route, query.deepCopy()).isEmpty())) {
+          if (!json) {
+            throw error;
+          }
+          printDiagnostic(String.valueOf(error.getMessage()));
+        }
+      }
     }
 
     private void addLines(JsonNode message, List<String> lines) {

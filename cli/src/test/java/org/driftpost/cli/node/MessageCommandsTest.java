@@ -167,8 +167,23 @@ class MessageCommandsTest {
 
     a.run("message", "delete", "--contact=b");
 
-    assertThat(a.run("outbox", "--contact=b")).isEmpty();
-    assertThat(a.run("inbox", "--contact=b")).isEmpty();
+    assertThat(a.listField("text", "outbox", "--contact=b")).isEmpty();
+    assertThat(a.listField("text", "inbox", "--contact=b")).isEmpty();
+  }
+
+  @Test
+  void listingRefusesAnUnknownNameButNotThatOfARemovedContact() throws Exception {
+    assertThat(b.run("inbox", "--contact=a")).isEmpty();
+    a.run("send", "b", "one");
+    deliverMessages(1);
+    b.run("contact", "rename", "a", "Ana");
+
+    b.checkFailure(1, "no contact named 'a'", "inbox", "--contact=a");
+    b.checkFailure(1, "no contact named 'Anna'", "outbox", "--contact=Anna");
+
+    b.run("contact", "remove", "Ana");
+    assertThat(b.run("inbox", "--contact=Ana")).endsWith("one");
+    assertThat(b.run("outbox", "--contact=Ana")).isEmpty();
   }
 
   @Test
