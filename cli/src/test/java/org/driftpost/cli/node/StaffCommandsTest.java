@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaffCommandsTest {
   private static final String HEADER = "id,name,village,team,supervisor,lists\n";
@@ -412,7 +411,6 @@ class StaffCommandsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/PG126.md", withExceptions = AssertionError.class)
   void workerStaysSilentAfterTheResendOfAnExpiredMessage() throws Exception {
     sync(HEADER + "1,Ram,Ridge,,,All\n");
     TestNode phone = TestNode.create(root, "phone");

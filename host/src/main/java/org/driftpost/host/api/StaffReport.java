@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** How the office's own messages have fared in each village. It uses no other traffic. */
 final class StaffReport {
   private static final int PERIOD_SECONDS = 30 * 24 * 3600;
+  private static final Set<SentMessage.State> PENDING_STATES =
+      EnumSet.of(SentMessage.State.QUEUED, SentMessage.State.SENT);
 
   /** The office's messages to one worker. */
   private static final class Tally {
@@ -31,6 +35,10 @@ final class StaffReport {
 
     /** When the latest confirmed message was written, or 0. */
     long confirmedSeconds;
+
+    void recordExpiry(SentMessage message) {
+      expiredSeconds = Math.max(expiredSeconds, message.createdSeconds());
+    }
   }
 
   private final Messenger messenger;
@@ -39,8 +47,16 @@ final class StaffReport {
   StaffReport(Messenger messenger, long nowSeconds) {
     this.messenger = messenger;
     for (SentMessage message : messenger.listOutbox(null, Integer.MAX_VALUE)) {
-      if (!message.resent() && message.createdSeconds() >= nowSeconds - PERIOD_SECONDS) {
+      if (message.createdSeconds() < nowSeconds - PERIOD_SECONDS) {
+        continue;
+      }
+      if (!message.resent()) {
         messenger.listRecipients(message.id()).forEach(recipient -> count(message, recipient));
+      } else if (message.state() == SentMessage.State.UNCONFIRMED) {
+        // The states are the latest attempt's. This one has expired for those that it awaits.
+        messenger.listRecipients(message.id()).stream()
+            .filter(recipient -> PENDING_STATES.contains(recipient.state()))
+            .forEach(recipient -> getTally(recipient.contactId()).recordExpiry(message));
       }
     }
   }
@@ -50,8 +66,7 @@ final class StaffReport {
     tally.messageCount += recipient.state() == SentMessage.State.CANCELLED ? 0 : 1;
     switch (recipient.state()) {
       case QUEUED, SENT -> tally.pendingCount++;
-      case UNCONFIRMED ->
-          tally.expiredSeconds = Math.max(tally.expiredSeconds, message.createdSeconds());
+      case UNCONFIRMED -> tally.recordExpiry(message);
       case DELIVERED -> {
         tally.confirmedCount++;
         tally.confirmedSeconds = Math.max(tally.confirmedSeconds, message.createdSeconds());
