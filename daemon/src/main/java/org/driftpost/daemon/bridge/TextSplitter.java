@@ -4,6 +4,7 @@ import java.text.BreakIterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,7 +29,7 @@ final class TextSplitter {
   /** Cuts between words where possible. Only white space at a cut can be lost. */
   static List<String> splitText(String text, int maxPartCount) {
     for (ToIntBiFunction<String, Integer> cutFinder : CUT_FINDERS) {
-      List<String> parts = trySplitText(text, maxPartCount, cutFinder);
+      List<String> parts = trySplitText(text, maxPartCount, cutFinder, MessageText::isBlank);
       if (!parts.isEmpty()) {
         return parts;
       }
@@ -42,18 +43,21 @@ final class TextSplitter {
 
   /** Returns the parts that release 0.5.0 has stored for {@code text}, or none if it refused it. */
   static List<String> splitAtLineBreaks(String text, int maxPartCount) {
-    return trySplitText(text, maxPartCount, TextSplitter::findCutAtLineBreak);
+    return trySplitText(text, maxPartCount, TextSplitter::findCutAtLineBreak, String::isBlank);
   }
 
   /** Returns no parts if {@code text} needs more than {@code maxPartCount}. */
   private static List<String> trySplitText(
-      String text, int maxPartCount, ToIntBiFunction<String, Integer> cutFinder) {
+      String text,
+      int maxPartCount,
+      ToIntBiFunction<String, Integer> cutFinder,
+      Predicate<String> isBlank) {
     List<String> parts = new ArrayList<>();
-    for (String rest = text; parts.isEmpty() || !MessageText.isBlank(rest); ) {
+    for (String rest = text; parts.isEmpty() || !isBlank.test(rest); ) {
       if (parts.size() == maxPartCount) {
         return List.of();
       }
-      rest = fitsMessage(rest) ? rest : stripLeadingBlanks(rest);
+      rest = fitsMessage(rest) ? rest : stripLeadingBlanks(rest, isBlank);
       int length =
           fitsMessage(rest) ? rest.length() : cutFinder.applyAsInt(rest, findMaxLength(rest));
       parts.add(rest.substring(0, length));
@@ -62,9 +66,9 @@ final class TextSplitter {
     return parts;
   }
 
-  private static String stripLeadingBlanks(String text) {
+  private static String stripLeadingBlanks(String text, Predicate<String> isBlank) {
     int start = 0;
-    while (start < text.length() && MessageText.isBlank(text.substring(start, start + 1))) {
+    while (start < text.length() && isBlank.test(text.substring(start, start + 1))) {
       start++;
     }
     return text.substring(start);

@@ -63,6 +63,16 @@ class TextSplitterTest {
   }
 
   @Test
+  void previousPartsKeepANoBreakSpaceAtACut() {
+    String first = "x".repeat(229) + "\n";
+    String second = "\u00a0" + "y".repeat(150) + "\n";
+    String third = "z".repeat(100);
+
+    assertThat(TextSplitter.splitAtLineBreaks(first + second + third, 10))
+        .containsExactly(first, second, third);
+  }
+
+  @Test
   void longWhiteSpaceGivesNoBlankPart() {
     assertThat(TextSplitter.splitText("a" + " ".repeat(900) + "b" + " ".repeat(900), 10))
         .map(String::strip)
