@@ -8,10 +8,11 @@
 | 52034778, 52059777 | Two private messages are shown in the wrong order | Two restores within one second, with a message between them | Open: [GR150](GR150.md) |
 | 2000052000128 | A restored phone has no channel after 8 round trips | Its contact has moved, and has a newer session. The first search has only the reset, and the probes go to the former home | Open: [GR55](GR55.md), as its seed 2000001002662 |
 
-**Fix.** A leave in a backup covers only that backup's Bind facts. That already held if the backup had one. With none, the leave now ends too, and the group is offered again unless the lost disk's Leave returns.
+**Fix.** A leave in a backup covers only that backup's Bind facts. With none, a stored mark makes it cover the node's first Bind, once no earlier fact of that member is missing.
 The fact models have no member that restores, so they are unchanged.
 
-**Cost.** If no disk has sent that leave, the owner must leave again, and until then sees the group's messages, as with any offered group. A group of the owner's office that was left but not removed is then accepted without a question.
-Covering only the first Bind would avoid that, but needs a stored mark for a leave from a backup.
+**First version.** The leave simply ended. If no disk had sent it, the group was offered again, and one of the owner's office was joined without a question.
 
-**Test.** `DeferredLeaveTest.leaveInABackupWithoutItsBindDoesNotEndALaterAddition`, `leaveWithoutItsBindThatNoDiskHasSentAsksTheOwnerAgain`.
+**Cost.** The group shows as offered until those facts have arrived. A replacement phone never gets all of a list's earlier facts, so that list stays offered.
+
+**Test.** `DeferredLeaveTest.leaveInABackupWithoutItsBindDoesNotEndALaterAddition`, `leaveWithoutItsBindThatNoDiskHasSentEndsTheFirstMembership`.

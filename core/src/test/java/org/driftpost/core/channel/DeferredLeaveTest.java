@@ -101,15 +101,17 @@ class DeferredLeaveTest extends GroupFixture {
   }
 
   @Test
-  void leaveWithoutItsBindThatNoDiskHasSentAsksTheOwnerAgain() {
+  void leaveWithoutItsBindThatNoDiskHasSentEndsTheFirstMembership() {
     TestEndpoint emil = addMemberWithoutItsBind();
     acceptGroup(emil);
     leaveGroup(emil);
 
     restore(emil, emil.storage.copy());
+    emil.restart();
     exchangeAll(2 * RECEIPT_HOURS);
 
-    assertThat(emil.getContact("group").state()).isEqualTo(Contact.State.INTRODUCED);
+    assertThat(getMembership(emil)).isEqualTo(Contact.Membership.LEFT);
+    assertThat(listMemberNames(alice)).containsExactly("bob");
   }
 
   /** Returns a new member that has the team's header, while its facts are in transit. */

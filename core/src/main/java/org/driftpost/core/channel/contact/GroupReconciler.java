@@ -3,6 +3,7 @@ package org.driftpost.core.channel.contact;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.driftpost.core.channel.contact.ChangedMembers.Selector;
 import org.driftpost.core.channel.device.Device;
@@ -48,6 +49,7 @@ record GroupReconciler(
     if (getRoster(group).isOwned() && !office.isPaused(getRoster(group))) {
       signChanges(getRoster(group), selector);
     }
+    leaveFirstBind(getRoster(group));
     issueLeaves(getRoster(group));
     Roster roster = getRoster(group);
     updateTrust(roster);
@@ -66,7 +68,7 @@ record GroupReconciler(
   /**
    * Starts the catch-up. A leave that the backup has deferred covers only the backup's Bind facts:
    * the lost disk may have sent it, and a later Bind is then a new addition. If the backup has no
-   * Bind, the owner is asked again.
+   * Bind, it covers the first one.
    */
   void handleRestore(GroupRecord group) {
     group.catchUpSeconds = 0;
@@ -74,6 +76,7 @@ record GroupReconciler(
       issueLeaves(getRoster(group));
       if (group.isLeaving && getRoster(group).findLatestOwnBind() == null) {
         group.isLeaving = false;
+        group.isLeavingFirstBind = true;
         group.acceptedLeaveCount = GroupRecord.NOT_ACCEPTED;
       }
     }
@@ -308,6 +311,26 @@ record GroupReconciler(
       group.isLeaving = false;
       groups.save(group);
     }
+  }
+
+  /** An owner who has accepted the group again has withdrawn the backup's leave. */
+  private void leaveFirstBind(Roster roster) {
+    GroupRecord group = roster.group();
+    Fact latest = group.isLeavingFirstBind ? roster.findLatestOwnBind() : null;
+    if (latest == null) {
+      return;
+    }
+    Member member = facts.getIndex().getMember(latest);
+    Fact first = Objects.requireNonNull(member.findFirstBind(latest.getDeviceId()));
+    if (group.acceptedLeaveCount == GroupRecord.NOT_ACCEPTED && !member.hasLeave(first)) {
+      if (!member.isComplete()) {
+        // An earlier Bind may be in transit.
+        return;
+      }
+      facts.add(List.of(signer.createLeave(group, first)));
+    }
+    group.isLeavingFirstBind = false;
+    groups.save(group);
   }
 
   /** The devices that a creator adds once it may be a thief wait for the owner's acceptance. */

@@ -26,6 +26,7 @@ final class GroupRecord {
   private static final int UNTRUSTED = 16;
   private static final int MANAGED = 32;
   private static final int CLOSED = 64;
+  private static final int LEAVING_FIRST_BIND = 128;
 
   /** The ID of its conversation. */
   final long id;
@@ -77,6 +78,9 @@ final class GroupRecord {
 
   /** Whether the owner has left, and a Bind that this covers may still be unknown. */
   boolean isLeaving;
+
+  /** Whether a restored backup has a leave, but not this node's first Bind, which that covers. */
+  boolean isLeavingFirstBind;
 
   /** From the latest header; null at the creator, and until its first one. */
   @Nullable LogSummary summary;
@@ -146,6 +150,7 @@ final class GroupRecord {
     int flags =
         (isList ? LIST : 0)
             | (isLeaving ? LEAVING : 0)
+            | (isLeavingFirstBind ? LEAVING_FIRST_BIND : 0)
             | (isDenied ? DENIED : 0)
             | (isManaged ? MANAGED : 0)
             | (isClosed ? CLOSED : 0)
@@ -181,6 +186,7 @@ final class GroupRecord {
         new GroupRecord(
             input.getLong(), new LogId(input.getLong(), input.getLong()), (flags & LIST) != 0);
     group.isLeaving = (flags & LEAVING) != 0;
+    group.isLeavingFirstBind = (flags & LEAVING_FIRST_BIND) != 0;
     group.isDenied = (flags & DENIED) != 0;
     group.tag = input.getInt();
     group.sourceDeviceId = input.getLong();

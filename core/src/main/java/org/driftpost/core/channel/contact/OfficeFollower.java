@@ -131,6 +131,7 @@ record OfficeFollower(
     if (group.acceptedLeaveCount == GroupRecord.NOT_ACCEPTED
         && rules.isOffice(roster.getCreatorId())
         && !group.isLeaving
+        && !group.isLeavingFirstBind
         && !roster.isHidden()
         && roster.listOwnLeaves().isEmpty()) {
       store.requireSpace(0);
