@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Card;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.Office;
@@ -343,6 +344,33 @@ class OfficeTest extends OfficeFixture {
     assertThat(describeInbox(bina)).containsExactly("Red (2): text");
     exchangeAll(1 + Messenger.MAX_TTL_SECONDS / HOUR_SECONDS, asha, bina);
     assertThat(north.getContact("Red (1)").group().memberIds()).isEmpty();
+  }
+
+  /** A phone with release 0.5.0 writes to a full team as this one sends an alarm. */
+  @Test
+  void messageToAFullTeamReachesANewcomer() {
+    TestEndpoint asha = hire("Asha", "Red", "");
+    TestEndpoint.exchangeDirectly(north, asha);
+    TestEndpoint.exchangeDirectly(north, hire("Dev", "", ""));
+    for (int round = 0; round < 384; round++) {
+      putRows(north, createRow("Dev", "Red", ""));
+      putRows(north, createRow("Dev", "", ""));
+    }
+    TestEndpoint bina = hire("Bina", "Red", "");
+    settle();
+    settle();
+    assertThat(describeContacts(bina)).contains("Red (2)");
+
+    asha.getMessenger()
+        .sendAlarm(
+            "Red (1)",
+            "text".getBytes(UTF_8),
+            Messenger.DEFAULT_TTL_SECONDS,
+            null,
+            Alarm.WITHOUT_POSITION);
+    meetAll();
+
+    assertThat(describeInbox(bina)).containsExactly("Red (1): text");
   }
 
   @Test

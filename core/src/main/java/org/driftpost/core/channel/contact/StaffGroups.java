@@ -226,6 +226,9 @@ final class StaffGroups {
     List<GroupRecord> existing = sheet.listParts(sheetGroup);
     for (int index = sheetGroup.isList() ? 0 : existing.size() - 1; !joining.isEmpty(); index++) {
       GroupRecord part = index < existing.size() ? existing.get(index) : sheet.addPart(sheetGroup);
+      if (!part.isList && index > 0) {
+        addToFullTeam(existing.get(index - 1), joining);
+      }
       fillPart(part, joining);
       if (!part.isList) {
         if (rules.facts().getLog(part.logId).getFacts().size()
@@ -237,6 +240,35 @@ final class StaffGroups {
     }
   }
 
+  /**
+   * Release 0.5.0 writes to a full team until it is removed from it, so newcomers join that too, in
+   * the space that its log has for replacements.
+   */
+  private void addToFullTeam(GroupRecord team, Deque<ContactRecord> joining) {
+    if (!mayHavePendingMessages(team)) {
+      return;
+    }
+    long freeCount = countFreeSlots(team);
+    FactIssuer issuer = signer.createIssuer(team);
+    for (ContactRecord contact : joining) {
+      Member member = issuer.findMember(contact.getSubject());
+      if ((member == null || member.getStatus() == Member.Status.OUT)
+          && issuer.getFactCount() < GroupReconciler.MAX_TEAM_FACTS_FOR_BIND
+          && freeCount-- > 0) {
+        signer.bind(issuer, team, contact.getSubject(), contact);
+      }
+    }
+    if (!issuer.getIssued().isEmpty()) {
+      store.requireSpace(issuer.getIssued().size() * FactStore.RECORD_BYTES);
+      facts.add(issuer.getIssued());
+    }
+  }
+
+  private long countFreeSlots(GroupRecord part) {
+    return (part.isList ? Office.MAX_LIST_MEMBERS : Office.MAX_TEAM_MEMBERS)
+        - rules.facts().getLog(part.logId).getMembers().stream().filter(Member::isPresent).count();
+  }
+
   private boolean isPresent(SheetGroup sheetGroup, ContactRecord contact) {
     return sheet.listParts(sheetGroup).stream()
         .filter(part -> !hasSuccessor(part))
@@ -245,10 +277,7 @@ final class StaffGroups {
   }
 
   private void fillPart(GroupRecord part, Deque<ContactRecord> joining) {
-    List<Member> members = rules.facts().getLog(part.logId).getMembers();
-    long freeCount =
-        (part.isList ? Office.MAX_LIST_MEMBERS : Office.MAX_TEAM_MEMBERS)
-            - members.stream().filter(Member::isPresent).count();
+    long freeCount = countFreeSlots(part);
     FactIssuer issuer = signer.createIssuer(part);
     while (freeCount-- > 0
         && !joining.isEmpty()
