@@ -17,7 +17,10 @@ So the office follows the later card if the phone has never confirmed the earlie
 | Hold both rows until the office decides | The worker's alarms to the office would wait |
 | Introduce a phone only after it has confirmed | One more round trip for every roll-out |
 
+**A void card** gave no cause, since the office forgot it. The office now keeps a replaced card for 30 days, without its secret, and rejects it as it does a used one.
+It does not keep the card of a deleted row: each takes a worker's reserve, so the correction of a wrong sheet would need twice the store. That phone shows `unanswered` after a week.
+
 **What remains.** The first test expected that the phone reads nothing of the neighbour's. A colleague who has had the first Bind, and not yet its Retire, has already sealed messages for that phone, as for any replaced one.
-A void card gives no cause, since the office forgets it. The dialog does not name the worker, because the URI lacks the name, and adding it would change every printed card.
+The dialog does not name the worker, because the URI lacks the name, and adding it would change every printed card.
 
 **Tests.** `CardTest`. `OfficeTest.onePhoneCannotTakeTwoRows` now reaches the office's own check through a restore, since a removal no longer passes the phone's.

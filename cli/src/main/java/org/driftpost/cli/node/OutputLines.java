@@ -160,7 +160,9 @@ final class OutputLines {
       case "superseded" ->
           "writes to a phone that restored your backup; 'contact accept' takes the contact back";
       case "invitation_used" ->
-          "someone else used the invitation; remove this contact, and ask for a new one";
+          contact.path("office").asBoolean()
+              ? "the card is used or void, or this phone has scanned another worker's; ask the office for a new card"
+              : "someone else used the invitation; remove this contact, and ask for a new one";
       case "unanswered" -> "no answer for a week";
       case "departed" ->
           reporter + " has removed this person from the staff; 'contact decline' keeps the contact";

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Alarm;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.device.ReceiveChain;
@@ -37,6 +38,41 @@ class CardTest extends OfficeFixture {
 
     assertThat(describeContacts(bina)).containsExactlyInAnyOrder("All", "Asha", "North", "Red");
     assertEachIsItself(asha, bina);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedCardIsRejected(boolean meetsOffice) {
+    putRows(north, createRow("Asha", "Red", ""));
+    String voidCard = getWorker(north, "asha").card();
+    north.getMessenger().replaceContact("Asha");
+    north.restart();
+
+    TestEndpoint asha = createPhone();
+    asha.getMessenger().acceptInvitation("", voidCard);
+    if (meetsOffice) {
+      meetAll();
+    } else {
+      settle();
+    }
+
+    assertThat(describeContacts(asha)).containsExactly("North INVITATION_USED");
+    assertThat(north.getContact("Asha").state()).isEqualTo(Contact.State.INVITED);
+  }
+
+  @Test
+  void replacedCardIsForgottenAfterItsReportPeriod() {
+    putRows(north, createRow("Asha", "Red", ""));
+    north.getMessenger().replaceContact("Asha");
+    restore(north, north.storage.copy());
+    assertThat(north.store.getInvitationCount()).isEqualTo(2);
+
+    for (int day = 0; day < 40; day++) {
+      clock.advanceSeconds(24 * HOUR_SECONDS);
+      north.runDueTasks();
+    }
+
+    assertThat(north.store.getInvitationCount()).isEqualTo(1);
   }
 
   /** The office has bound the phone to the neighbour's row, and the phone has no answer yet. */

@@ -92,7 +92,10 @@ public record Contact(
      * Confirming takes the channel back, and stops the other device.
      */
     SUPERSEDED,
-    /** Someone else used the invitation first. Sends are refused; a new invitation is needed. */
+    /**
+     * Someone else used the invitation first, or the office rejects the card. Sends are refused; a
+     * new invitation is needed.
+     */
     INVITATION_USED,
     /**
      * The contact's device has lost the channel, and asks for a new one with no proof that it is

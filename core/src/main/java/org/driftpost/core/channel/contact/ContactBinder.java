@@ -346,6 +346,15 @@ record ContactBinder(
     contacts.save(blocked);
   }
 
+  /** Lets the office answer a worker's unused card, which would otherwise fail without a cause. */
+  void revokeCard(ContactRecord worker) {
+    PendingInvitation card = findInvitation(worker, State.OPEN);
+    if (card != null && worker.staffEntry != null && store.reserveSpace(0)) {
+      worker.namesByInvitationId.remove(card.getId());
+      invitations.revoke(card);
+    }
+  }
+
   /** As {@link #retireDevice}, on the owner's word that the device or the invitation is void. */
   void voidDevice(ContactRecord contact) {
     retireDevice(contact);

@@ -324,6 +324,7 @@ public record ContactCommands(
     // The owner knows better than whoever has named another device so far.
     contact.dismiss(rules.listSuccessors(contact));
     long deviceId = contact.deviceId;
+    binder.revokeCard(contact);
     binder.voidDevice(contact);
     contact.status = Status.ACCEPTED;
     String uri = binder.invite(contact);

@@ -125,8 +125,13 @@ record ContactReconciler(
   }
 
   @Override
-  public void runDailyTasks() {
+  public void runDueTasks() {
     stateNotices.repeatUnconfirmed();
+  }
+
+  @Override
+  public void runDailyTasks() {
+    invitations.removeRevoked();
   }
 
   @Override

@@ -20,6 +20,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,7 @@ final class StateNotices implements Traffic {
   private final Receipts receipts;
   private final List<Source> sources = new ArrayList<>(2);
   private final Map<Long, Answers> answersByDeviceId = new TreeMap<>();
+  private long checkedSeconds;
 
   StateNotices(ChannelStore store, Changes changes, NodeClock clock, Receipts receipts) {
     this.store = store;
@@ -148,12 +150,16 @@ final class StateNotices implements Traffic {
 
   /** Makes the notices due again whose confirmation has not followed their acknowledgment. */
   void repeatUnconfirmed() {
+    long nowSeconds = clock.getNowSeconds();
+    // A corrected clock leaves either time in the future.
+    if (Math.abs(nowSeconds - checkedSeconds) < Durations.HOUR_SECONDS) {
+      return;
+    }
+    checkedSeconds = nowSeconds;
     answersByDeviceId.replaceAll(
         (deviceId, answers) -> {
-          // A corrected clock leaves updatedSeconds in the future.
           if (answers.acknowledgedIds().isEmpty()
-              || Math.abs(clock.getNowSeconds() - answers.updatedSeconds())
-                  < Epochs.EPOCH_SECONDS) {
+              || Math.abs(nowSeconds - answers.updatedSeconds()) < Epochs.EPOCH_SECONDS) {
             return answers;
           }
           // The record stays, since a start runs this method again.

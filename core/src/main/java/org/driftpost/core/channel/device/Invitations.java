@@ -27,6 +27,9 @@ public record Invitations(
     Devices devices,
     Handshaker handshaker,
     int networkId) {
+  /** How long an inviter tells the holders of a used or revoked invitation so. */
+  public static final int REJECTION_EPOCHS = 30;
+
   /** An open invitation's record, and the growth of its contact's. */
   private static final int REPLACEMENT_BYTES = 768;
 
@@ -137,6 +140,30 @@ public record Invitations(
   /** Stages that a number of the invitation's stream is taken. */
   public void saveStream(PendingInvitation invitation) {
     channels.save(invitation);
+  }
+
+  /** Stages that an open invitation counts as used, by no device. The caller has reserved space. */
+  public void revoke(PendingInvitation invitation) {
+    Session session = invitation.getSession();
+    session.spendInvitation(null, 0, Objects.requireNonNull(session.invitationSecret));
+    session.removeReceiveChains(ReceiveChain.Kind.HOLDER_KEY);
+    int lastEpoch = Epochs.getEpoch(clock.getNowSeconds()) + REJECTION_EPOCHS;
+    session.receiveChains.forEach(chain -> chain.endAfter(lastEpoch));
+    invitation.state = PendingInvitation.State.REVOKED;
+    identity.requestErasure();
+    channels.save(invitation);
+    channels.markRekeyed(invitation);
+  }
+
+  /** Stages the removal of each revoked invitation whose chain has ended. */
+  public void removeRevoked() {
+    for (PendingInvitation invitation : list()) {
+      if (invitation.state == PendingInvitation.State.REVOKED
+          && invitation.getSession().receiveChains.isEmpty()) {
+        store.commitIfStagingIsFull();
+        remove(invitation);
+      }
+    }
   }
 
   /** Stages its removal in any state. */

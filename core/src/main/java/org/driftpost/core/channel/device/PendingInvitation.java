@@ -21,7 +21,9 @@ public final class PendingInvitation extends Channel {
     /** The inviter has reported that someone else used it. */
     REJECTED,
     /** Its device has other keys, and has not answered for 30 days. */
-    TIMED_OUT
+    TIMED_OUT,
+    /** This node has replaced it unused, and rejects its holders. No contact refers to it. */
+    REVOKED
   }
 
   private static final int VERSION = 1;

@@ -243,7 +243,7 @@ public final class Session {
   }
 
   /** Replaces this node's invitation by what tells further holders that it is used. */
-  public void spendInvitation(byte[] holderKey, long sessionId, byte[] secret) {
+  public void spendInvitation(byte @Nullable [] holderKey, long sessionId, byte[] secret) {
     peerStaticKey = holderKey;
     invitationSecret = null;
     usedInvitation =

@@ -34,9 +34,6 @@ public record HandshakeHandler(
     HolderKeys holderKeys,
     Identity identity,
     NodeClock clock) {
-  /** How long an inviter tells further holders of a used invitation so. */
-  private static final int REUSE_REPORT_EPOCHS = 30;
-
   /** Bounds the envelopes with which the holders of a used invitation can fill the store. */
   private static final int MAX_REPORTS_PER_EPOCH = 8;
 
@@ -149,7 +146,7 @@ public record HandshakeHandler(
       return false;
     }
     session.spendInvitation(key, sessionId, secret);
-    chain.endAfter(Epochs.getEpoch(clock.getNowSeconds()) + REUSE_REPORT_EPOCHS);
+    chain.endAfter(Epochs.getEpoch(clock.getNowSeconds()) + Invitations.REJECTION_EPOCHS);
     identity.requestErasure();
     handshaker.answerInitiation(session, noise, payload, packet, wasAnswered);
     return true;
