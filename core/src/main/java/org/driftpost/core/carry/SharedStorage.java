@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.FileRanges;
 import org.driftpost.core.platform.ForwardingStorage;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
@@ -55,6 +56,16 @@ public final class SharedStorage extends ForwardingStorage {
     reclaimSpace(0);
   }
 
+  @Override
+  public void startKeyRotation() throws IOException {
+    delegate.startKeyRotation();
+  }
+
+  @Override
+  public boolean continueKeyRotation(long maxBytes) throws IOException {
+    return delegate.continueKeyRotation(maxBytes);
+  }
+
   /** Returns the space that the log leaves, used by the cache or not. */
   long getBytesBesideLog() {
     return capacityBytes - logBytes;
@@ -88,6 +99,11 @@ public final class SharedStorage extends ForwardingStorage {
     // A failed call may have appended a prefix, so the size errs on the large side.
     setSize(name, sizes.get(name) + length);
     super.append(name, source, offset, length);
+  }
+
+  @Override
+  public void readRanges(FileRanges ranges, byte[] target) throws IOException {
+    delegate.readRanges(ranges, target);
   }
 
   @Override

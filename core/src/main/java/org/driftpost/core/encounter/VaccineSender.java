@@ -1,9 +1,10 @@
 package org.driftpost.core.encounter;
 
+import com.carrotsearch.hppc.IntArrayDeque;
 import com.carrotsearch.hppc.LongArrayDeque;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.List;
-import org.driftpost.core.carry.CacheItem;
+import org.driftpost.core.carry.BatchReader;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -25,8 +26,13 @@ final class VaccineSender {
   private final CopyStore copies;
   private final List<Label> labels;
   private final RecordBuilder record;
+  private final BatchReader reader;
   private final LongHashSet matchedAddresses = new LongHashSet();
   private final LongArrayDeque pendingAddresses = new LongArrayDeque();
+
+  /** For each pending address, the slot that it had in its index. */
+  private final IntArrayDeque pendingSlots = new IntArrayDeque();
+
   private final long maxCount;
 
   VaccineSender(
@@ -34,6 +40,7 @@ final class VaccineSender {
     this.copies = copies;
     this.labels = labels;
     record = new RecordBuilder(RecordKind.VACCINES, link);
+    reader = new BatchReader(copies, 0);
     maxCount = payloadBudgetBytes / BUDGET_DIVISOR / Vaccine.BYTES;
   }
 
@@ -64,6 +71,7 @@ final class VaccineSender {
         && matchedAddresses.size() < maxCount
         && matchedAddresses.add(index.getAddress(slot))) {
       pendingAddresses.addLast(index.getAddress(slot));
+      pendingSlots.addLast(slot);
     }
     return released;
   }
@@ -72,24 +80,32 @@ final class VaccineSender {
     if (pendingAddresses.isEmpty()) {
       return null;
     }
-    byte[] item = new byte[CacheItem.VACCINE_BYTES];
-    while (!pendingAddresses.isEmpty() && !record.isFull()) {
-      if (readVaccine(pendingAddresses.removeFirst(), item)) {
-        System.arraycopy(item, 1, record.getBuffer(), record.getSize(), Vaccine.BYTES);
-        record.addBytes(Vaccine.BYTES);
+    do {
+      while (!pendingAddresses.isEmpty() && !record.isFull()) {
+        scheduleVaccine(pendingAddresses.removeFirst(), pendingSlots.removeFirst());
       }
-    }
+    } while (!record.tryFinishReads(reader));
     return record.poll();
   }
 
-  private boolean readVaccine(long address, byte[] item) {
+  private void scheduleVaccine(long address, int oldSlot) {
+    // A search costs cache misses, and nearly every vaccine is still in its slot.
     for (Label label : labels) {
-      CopyIndex index = copies.getVaccines(label);
-      int slot = index.find(address);
-      if (slot != CopyIndex.ABSENT) {
-        return copies.read(index, slot, item, 0) > 0;
+      if (copies.getVaccines(label).isAt(address, oldSlot)) {
+        scheduleRead(copies.getVaccines(label), oldSlot);
+        return;
       }
     }
-    return false;
+    for (Label label : labels) {
+      int slot = copies.getVaccines(label).find(address);
+      if (slot != CopyIndex.ABSENT) {
+        scheduleRead(copies.getVaccines(label), slot);
+        return;
+      }
+    }
+  }
+
+  private void scheduleRead(CopyIndex index, int slot) {
+    record.addBytes(reader.scheduleRead(index, slot, record.getBuffer(), record.getSize()));
   }
 }

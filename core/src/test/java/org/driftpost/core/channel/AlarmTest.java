@@ -19,6 +19,7 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alarms, their acknowledgments, and urgent messages to groups. */
 class AlarmTest extends GroupFixture {
@@ -49,6 +50,48 @@ class AlarmTest extends GroupFixture {
     assertThat(bob.getMessenger().listInbox(null, 1).get(0).acknowledged()).isTrue();
     assertThat(countAcknowledged(id)).isOne();
     assertThat(alice.getMessenger().listSentAlarms().get(0).alarm()).isEqualTo(ALARM);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alarmBehindManyUndeliveredEnvelopesNeedsOnlyUrgentOnes(boolean isRestarted) {
+    bob = addContact("bob");
+    for (int count = 0; count < 100; count++) {
+      alice.send("bob", LONG_TEXT);
+      alice.meetCarrier();
+    }
+    alice.priorities.clear();
+
+    sendAlarm("bob");
+    List<byte[]> envelopes = new ArrayList<>(alice.takeEnvelopes());
+    if (isRestarted) {
+      alice.restart();
+    }
+    envelopes.addAll(alice.meetCarrier());
+    bob.carry(envelopes);
+
+    assertThat(alice.priorities).containsExactly(Priority.URGENT, Priority.URGENT);
+    assertThat(envelopes).extracting(envelope -> envelope.length).containsOnly(340);
+    assertThat(listOpen(bob)).hasSize(1);
+    assertThat(alice.meetCarrier()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/KB10.md", withExceptions = AssertionError.class)
+  void alarmToABusyListNeedsOnlyUrgentEnvelopes() {
+    bob = addContact("bob");
+    createGroup(true, "bob");
+    for (int count = 0; count < 100; count++) {
+      alice.send("group", "text");
+      alice.meetCarrier();
+    }
+
+    sendAlarm("group");
+    List<byte[]> envelopes = new ArrayList<>(alice.meetCarrier());
+    envelopes.removeIf(envelope -> envelope.length < Envelope.MAX_BYTES);
+    bob.carry(envelopes);
+
+    assertThat(listOpen(bob)).hasSize(1);
   }
 
   @Test

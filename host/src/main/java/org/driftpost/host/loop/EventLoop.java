@@ -53,6 +53,9 @@ public final class EventLoop implements Closeable {
   private final CompletableFuture<Boolean> stoppedCleanly = new CompletableFuture<>();
   private volatile boolean closed;
 
+  /** The transports must not wait for work that keeps failing. */
+  private boolean hasRemainingWorkFailed;
+
   public EventLoop(Node node, Clock clock, DaemonLog log) throws IOException {
     this.node = node;
     this.clock = clock;
@@ -219,13 +222,15 @@ public final class EventLoop implements Closeable {
 
   /** Returns when the loop must run again. What it has sealed may be due on an open link. */
   private long runRemainingWork() {
-    if (!node.hasRemainingWork()) {
-      return Long.MAX_VALUE;
-    }
+    hasRemainingWorkFailed = false;
     try {
+      if (!node.hasRemainingWork()) {
+        return Long.MAX_VALUE;
+      }
       node.runDueTasks();
       return clock.getMonotonicMillis();
     } catch (RuntimeException e) {
+      hasRemainingWorkFailed = true;
       reportFailure(e);
       return clock.getMonotonicMillis() + FAILURE_RETRY_MILLIS;
     }
@@ -265,6 +270,9 @@ public final class EventLoop implements Closeable {
       long nowMillis = clock.getMonotonicMillis();
       try {
         node.applyNetworkUpdate();
+        if (!hasRemainingWorkFailed && !node.isReadyForEncounters()) {
+          return nowMillis;
+        }
         deadlineMillis = Math.min(deadlineMillis, transport.poll(node, nowMillis));
       } catch (IOException | RuntimeException e) {
         reportFailure(e);

@@ -33,6 +33,13 @@ final class TokenBuffer {
   int size;
   private int nextOffset;
 
+  /** As many items as stay in the level 1 cache. A literal is {@link SharedItems#ABSENT}. */
+  private final int[] references = new int[64];
+
+  /** Never read: it keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
+
   private TokenBuffer() {}
 
   /** Returns the calling thread's buffer, emptied. */
@@ -91,26 +98,50 @@ final class TokenBuffer {
 
   void releaseItems(SharedItems items) {
     while (hasNext()) {
-      int token = readToken();
-      if (token >= 0) {
-        items.release(token);
+      int count = readReferences();
+      // An atomic update waits for its own cache miss.
+      prefetchedSum += items.prefetchCounts(references, count);
+      for (int i = 0; i < count; i++) {
+        if (references[i] != SharedItems.ABSENT) {
+          items.release(references[i]);
+        }
       }
     }
   }
 
-  /** Skips the next token with its literal, and returns the reference or the negated length. */
+  /** Fills {@link #references} from the next tokens, and returns their number. */
+  private int readReferences() {
+    int count = 0;
+    while (count < references.length && hasNext()) {
+      references[count++] = Math.max(SharedItems.ABSENT, readToken());
+    }
+    return count;
+  }
+
+  /** Skips the next token with its literal, and returns its {@link #decodeToken}. */
   private int readToken() {
     int word = (int) INTS.get(bytes, nextOffset);
+    nextOffset += getTokenBytes(word);
+    return decodeToken(word);
+  }
+
+  /** Returns the reference, or the negated length, of the token that starts with {@code word}. */
+  static int decodeToken(int word) {
     if ((word & 1) == 0) {
-      nextOffset += SHORT_REFERENCE_BYTES;
       return word >>> 1 & (SHORT_REFERENCE_LIMIT - 1);
     }
-    if ((word & TAG_MASK) == LONG_REFERENCE_TAG) {
-      nextOffset += Integer.BYTES;
-      return word >>> TAG_BITS;
+    return (word & TAG_MASK) == LONG_REFERENCE_TAG
+        ? word >>> TAG_BITS
+        : -((char) word >>> TAG_BITS);
+  }
+
+  /** Returns the size of the token that starts with {@code word}, with its literal. */
+  static int getTokenBytes(int word) {
+    if ((word & 1) == 0) {
+      return SHORT_REFERENCE_BYTES;
     }
-    int length = (char) word >>> TAG_BITS;
-    nextOffset += Short.BYTES + length;
-    return -length;
+    return (word & TAG_MASK) == LONG_REFERENCE_TAG
+        ? Integer.BYTES
+        : Short.BYTES - decodeToken(word);
   }
 }
