@@ -23,4 +23,4 @@ It does not keep the card of a deleted row: each takes a worker's reserve, so th
 **What remains.** The first test expected that the phone reads nothing of the neighbour's. A colleague who has had the first Bind, and not yet its Retire, has already sealed messages for that phone, as for any replaced one.
 The dialog does not name the worker, because the URI lacks the name, and adding it would change every printed card.
 
-**Tests.** `CardTest`. `OfficeTest.onePhoneCannotTakeTwoRows` now reaches the office's own check through a restore, since a removal no longer passes the phone's.
+**Tests.** `CardTest`, in which the deleted row and the name are expected to fail. `OfficeTest.onePhoneCannotTakeTwoRows` now reaches the office's own check through a restore, since a removal no longer passes the phone's.

@@ -15,4 +15,4 @@ For those 14 days, newcomers now join the full team too, in the 128 facts that i
 
 **Rejected.** Only delaying the removal ends as many messages, since new ones are written until then.
 
-**Test.** `OfficeTest.teamThatReplacementsHaveFilledGetsASuccessorAndKeepsItsPendingMessages`, `messageToAFullTeamReachesANewcomer`.
+**Test.** `OfficeTest.teamThatReplacementsHaveFilledGetsASuccessorAndKeepsItsPendingMessages`, `newcomerAlsoJoinsAFullTeam`. `newcomerAlsoJoinsATeamThatReplacementsHaveFilled` is expected to fail.

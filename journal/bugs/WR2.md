@@ -6,12 +6,13 @@
 
 **Cause.** South replaced phone A by B, and removed the teammate before it could report B's end. North knew only A, and bound C. An office's offer was followed only if that office had introduced the contact's present device, so whichever of B and C came second stayed a question.
 
-**Fix.** If two offices have each replaced a former device and nothing holds the present one, the device whose first Bind is later wins. The other becomes a former device, so both orders of arrival give one state.
+**Fix.** If two offices have each replaced a former device, the device whose first Bind is later wins. The other becomes a former device, so both orders of arrival give one state. A held device with an earlier offer stays a question.
 
 | Attempt | Result |
 |---|---|
 | Only follow a later offer | A third teammate had C first, and stayed held by the offer of B |
 | Ignore the earlier offer | By the code, B would then get a second contact of its own |
+| Only while nothing holds the present device | 1 of 500 new histories failed (seed 90062): B had departed from South |
 | Compare the offered Bind itself | A regrouping binds an old phone again |
 
 **Cost.** It compares two offices' clocks. A worker with one phone at each office has one contact, on the later phone.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.channel.api.Alarm;
+import org.driftpost.core.channel.api.Card;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone that first scans a used, a void or a neighbour's card. */
 class CardTest extends OfficeFixture {
@@ -251,6 +253,28 @@ class CardTest extends OfficeFixture {
     asha.restart();
 
     assertRefused("card_other_worker", () -> scanCard(asha, north, "bina"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/PG121.md", withExceptions = AssertionError.class)
+  void cardOfADeletedRowIsRejected() {
+    putRows(north, createRow("Asha", "Red", ""));
+    TestEndpoint asha = scanCard(createPhone(), north, "asha");
+
+    removeRow(north, "asha");
+    settle();
+
+    assertThat(describeContacts(asha)).containsExactly("North INVITATION_USED");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/PG121.md", withExceptions = AssertionError.class)
+  void inspectedCardNamesItsWorker() {
+    putRows(north, createRow("Asha", "Red", ""));
+
+    Card card = createPhone().getMessenger().inspectCard(getWorker(north, "asha").card());
+
+    assertThat(card).asString().contains("Asha");
   }
 
   private void assertEachIsItself(TestEndpoint asha, TestEndpoint bina) {

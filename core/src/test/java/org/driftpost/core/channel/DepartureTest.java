@@ -168,7 +168,9 @@ class DepartureTest extends OfficeFixture {
       TestEndpoint thief = createPhone();
       thief.getMessenger().acceptInvitation("", card);
       settle();
-      assertThat(describeContacts(thief)).containsExactly("North CONNECTING");
+      assertThat(describeContacts(thief))
+          .containsExactly(
+              card.equals(replacedCard) ? "North INVITATION_USED" : "North CONNECTING");
     }
     assertThat(describeContacts(bina)).doesNotContain("Dev", "Esha");
   }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Card;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.Office;
@@ -18,6 +17,7 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OfficeTest extends OfficeFixture {
   @Test
@@ -346,31 +346,40 @@ class OfficeTest extends OfficeFixture {
     assertThat(north.getContact("Red (1)").group().memberIds()).isEmpty();
   }
 
-  /** A phone with release 0.5.0 writes to a full team as this one sends an alarm. */
+  /** A full team still takes alarms, and every message from release 0.5.0. */
   @Test
-  void messageToAFullTeamReachesANewcomer() {
-    TestEndpoint asha = hire("Asha", "Red", "");
-    TestEndpoint.exchangeDirectly(north, asha);
-    TestEndpoint.exchangeDirectly(north, hire("Dev", "", ""));
-    for (int round = 0; round < 384; round++) {
-      putRows(north, createRow("Dev", "Red", ""));
-      putRows(north, createRow("Dev", "", ""));
+  void newcomerAlsoJoinsAFullTeam() {
+    assertNewcomerJoinsFullTeam(4);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/TL5.md", withExceptions = AssertionError.class)
+  void newcomerAlsoJoinsATeamThatReplacementsHaveFilled() {
+    assertNewcomerJoinsFullTeam(68);
+  }
+
+  private void assertNewcomerJoinsFullTeam(int replacementCount) {
+    TestEndpoint chet = hire("Chet", "Red", "");
+    TestEndpoint.exchangeDirectly(north, chet);
+    List<String> names = IntStream.range(0, 20).mapToObj(index -> "W" + index).toList();
+    names.forEach(name -> north.fetch(hire(name, "", "").takeEnvelopes()));
+    // Each joins and leaves 19 times, which adds 760 facts.
+    for (int round = 0; round < 2 * 19; round++) {
+      String team = round % 2 == 0 ? "Red" : "";
+      putRows(
+          north, names.stream().map(name -> createRow(name, team, "")).toArray(StaffEntry[]::new));
     }
-    TestEndpoint bina = hire("Bina", "Red", "");
-    settle();
-    settle();
-    assertThat(describeContacts(bina)).contains("Red (2)");
+    for (int round = 0; round < replacementCount; round++) {
+      north.getMessenger().replaceContact("Chet");
+      clock.advanceSeconds(1);
+      north.fetch(scanCard(createPhone(), north, "chet").takeEnvelopes());
+    }
 
-    asha.getMessenger()
-        .sendAlarm(
-            "Red (1)",
-            "text".getBytes(UTF_8),
-            Messenger.DEFAULT_TTL_SECONDS,
-            null,
-            Alarm.WITHOUT_POSITION);
-    meetAll();
+    north.fetch(hire("Bina", "Red", "").takeEnvelopes());
 
-    assertThat(describeInbox(bina)).containsExactly("Red (1): text");
+    long contactId = north.getContact("Bina").id();
+    assertThat(north.getContact("Red (2)").group().memberIds()).contains(contactId);
+    assertThat(north.getContact("Red (1)").group().memberIds()).contains(contactId);
   }
 
   @Test

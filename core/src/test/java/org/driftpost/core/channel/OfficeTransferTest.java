@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.wire.Fields;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Asha and Bina start as teammates at North, and get rows at South. */
 class OfficeTransferTest extends OfficeFixture {
@@ -279,6 +281,23 @@ class OfficeTransferTest extends OfficeFixture {
 
     assertThat(bina.getContact("Chet").problem()).isNull();
     assertThat(describeInbox(chet)).containsExactly("Bina: text");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/PG129.md", withExceptions = AssertionError.class)
+  void messageToAWorkersOwnTeamDoesNotAwaitADepartedMember() {
+    TestEndpoint chet = hire("Chet", "Blue", "asha");
+    settle();
+    asha.getMessenger().createGroup("group", List.of("Bina", "Chet"), false);
+    settle();
+    List.of(bina, chet).forEach(GroupFixture::acceptGroup);
+    removeRow(north, "chet");
+    settle();
+
+    long messageId = bina.send("group", "text");
+    settle();
+
+    assertThat(getState(bina, messageId)).isEqualTo(SentMessage.State.DELIVERED);
   }
 
   /** Rewrites each stored unsigned Retire as release 0.5.0 has issued it, and restarts. */

@@ -169,4 +169,24 @@ class OpenRestoreBugTest extends GroupFixture {
 
     assertThat(describeConversation(ben, "alice")).containsExactly("first", "second", "third");
   }
+
+  /** The wait for a member that cannot answer starts when a lost team returns; see RC3. */
+  @Test
+  void messageToAReturnedTeamLeavesWithinADay() {
+    TestEndpoint cai = addContact("cai");
+    MemoryStorage backup = alice.storage.copy();
+    createGroup(false, "ben", "cai");
+    cai.getMessenger().removeContact("alice");
+    restore(alice, backup);
+    clock.advanceSeconds(4 * 24 * HOUR_SECONDS);
+    exchangeAll(6);
+    acceptGroup(alice);
+
+    long messageId = alice.send("group", "text");
+    exchangeAll(12);
+    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.QUEUED);
+    exchangeAll(12 + RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).containsExactly("text");
+  }
 }

@@ -11,11 +11,11 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random histories in which workers have a row at either office, at both or at none. Each office
@@ -63,9 +63,11 @@ class TwoOfficeConvergenceTest extends OfficeFixture {
     checkRetiredPhones();
   }
 
-  @Test
-  void teammateReachesAPhoneAfterTwoReplacementsAndTransfers() {
-    teammatesAreReachableAndRetiredPhonesReadNothing(7082);
+  /** See journal/bugs/WR2.md. */
+  @ParameterizedTest
+  @ValueSource(longs = {7082, 90_062})
+  void teammateReachesAPhoneAfterTwoReplacementsAndTransfers(long seed) {
+    teammatesAreReachableAndRetiredPhonesReadNothing(seed);
   }
 
   private void runStep(SplittableRandom random) {

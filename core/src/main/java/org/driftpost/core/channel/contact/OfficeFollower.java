@@ -25,11 +25,14 @@ record OfficeFollower(
     waivers.reconcileContact(contact);
     Fact offer = findOfficeOffer(contact);
     boolean isConcurrent = offer != null && isConcurrentReplacement(contact, origin, offer);
-    if (offer != null && isConcurrent && getFirstBindSeconds(offer) < getFirstBindSeconds(origin)) {
+    boolean isOutdated =
+        offer != null && isConcurrent && getFirstBindSeconds(offer) < getFirstBindSeconds(origin);
+    if (offer != null && isOutdated && rules.listHolds(contact).isEmpty()) {
       store.requireSpace(0);
       commands.binder().skipDevice(contact, offer.getDeviceId());
       contacts.save(contact);
-    } else if (offer != null && (isConcurrent || isSameWorker(contact, origin, offer))) {
+    } else if (offer != null
+        && ((isConcurrent && !isOutdated) || isSameWorker(contact, origin, offer))) {
       commands.acceptIfConnectable(contact, offer);
       removeNameSuffix(contact, offer.getProfile().name());
     } else if (rules.offices().isRevoked(origin.getLog().issuerId())) {
@@ -54,7 +57,6 @@ record OfficeFollower(
     long officeId = offer.getLog().issuerId();
     return rules.isOffice(origin.getLog().issuerId())
         && !isSameWorker(contact, origin, offer)
-        && rules.listHolds(contact).isEmpty()
         && contact.formerDeviceIds.stream().anyMatch(id -> hasIntroduced(officeId, id));
   }
 
