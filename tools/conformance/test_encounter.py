@@ -5,6 +5,7 @@ from unittest import mock
 
 from encounter import ANSWER, CLAIM, DECLINED, EXTENDED_STAY, HELLO, OFFER, PHONE, Encounter
 from encounter import COMPACT_ANSWER, COMPACT_OFFER, COMPACT_VALUE_BITS, decode_compact_offer
+from encounter import EXTENDED_QUERY, OFFER_VALUE_BITS, REPLY
 from encounter import decode_offer, encode_compact_offer, encode_offer, get_coarse_time
 from filters import decode_rice_list, encode_rice_list, encode_rice_page
 from fixtures import DaemonTestCase, create_envelopes
@@ -107,6 +108,14 @@ class ZonedPhoneTest(DaemonTestCase):
         encounter.send_record(COMPACT_OFFER, encode_compact_offer(values, 40))
         answer = decode_rice_list(encounter.receive_record(COMPACT_ANSWER))
         self.assertEqual(answer, [3 * sorted(values).index(values[0])])
+
+    def test_extended_query_gets_the_held_envelope(self):
+        [held] = self.store_envelopes(create_envelopes(1, self.zone))
+        encounter = self.start_encounter(claim=EXTENDED_STAY)
+        encounter.receive_record(CLAIM)
+        value = encounter.compute_offer_value(held, is_own=True)
+        encounter.send_record(EXTENDED_QUERY, b"\0", encode_rice_page([value], OFFER_VALUE_BITS))
+        self.assertEqual(encounter.receive_record(REPLY), held)
 
     def test_inadmissible_items_are_declined(self):
         valid = create_envelopes(2, self.zone)

@@ -10,21 +10,14 @@ import org.driftpost.core.crypto.AddressPrf;
  * an insertion then needs no branch, and far more entries are inserted than found.
  *
  * <p>A multiplication permutes the low {@link SaltedLookup#MIN_VALUE_BITS} bits of a value. The top
- * bits of the product select the bucket, and the link to the entry has all others. So a search
- * reads one word for each entry of its chain, and nothing of the indexes.
+ * bits of the product select the bucket, and a link has the others above its entry. So a search of
+ * that width reads nothing of the indexes.
  */
 final class SaltedTable {
-  // A link, from its low bits: the value's bits above the product, whether the chain goes on after
-  // the entry, the entry, and the product's bits below those of the bucket.
-  private static final int HIGH_BITS = SaltedLookup.VALUE_BITS - SaltedLookup.MIN_VALUE_BITS;
-  private static final int HIGH_MASK = (1 << HIGH_BITS) - 1;
-  private static final int CONTINUED_SHIFT = HIGH_BITS;
-  private static final int ENTRY_SHIFT = HIGH_BITS + 1;
-
   private static final int PRODUCT_SHIFT = Integer.SIZE - SaltedLookup.MIN_VALUE_BITS;
 
-  /** A link has space for 32 entries a bucket, which with this many includes the added ones. */
-  private static final int MIN_BUCKET_COUNT = 1024;
+  /** A link has space for 256 entries a bucket, which with this many includes the added ones. */
+  private static final int MIN_BUCKET_COUNT = 256;
 
   private static final int SLOT_MASK = (1 << CopyIndex.SLOT_BITS) - 1;
   private static final int MAX_ADDED_COUNT = 16_384;
@@ -44,14 +37,14 @@ final class SaltedTable {
   /** For each entry, the link to the previous one of its bucket. */
   private int[] links = {};
 
-  /** A bit for each entry of the last rebuild whose slot has changed, and for entry 0. */
+  /** A bit for each entry of the last rebuild whose slot has changed. */
   private long[] staleBits = {};
 
   // The buffers of a search.
   private int[] positions = {};
   private int[] loadedLinks = {};
   private int[] matchedPositions = {};
-  private int[] matchedKeys = {};
+  private int[] matchedEntries = {};
   private int matchedCount;
 
   private int multiplier;
@@ -81,7 +74,6 @@ final class SaltedTable {
     }
     Arrays.fill(heads, 0, bucketCount, 0);
     Arrays.fill(staleBits, 0, (entryCount + MAX_ADDED_COUNT) / Long.SIZE + 1, 0);
-    staleBits[0] = 1;
     addedKeys.elementsCount = 0;
     firstEntries = new int[indexes.size() + 1];
     nextEntry = 1;
@@ -126,34 +118,46 @@ final class SaltedTable {
    */
   void findSlots(
       List<CopyIndex> indexes, AddressPrf salt, int[] values, int valueBits, int[][] slots) {
-    int valueMask = (1 << valueBits) - 1;
     CopyIndex[] indexArray = indexes.toArray(new CopyIndex[0]);
+    // An added entry is never marked stale, but few of them match.
+    int firstUncertainEntry =
+        valueBits == SaltedLookup.MIN_VALUE_BITS ? firstEntries[indexArray.length] : 0;
+    IntArrayList uncertain = new IntArrayList();
     // All chains advance together, so that their cache misses overlap.
     for (int chainCount = startChains(values); chainCount > 0; ) {
-      chainCount = advanceChains(values, valueMask, chainCount);
-      int count = 0;
+      chainCount = advanceChains(values, chainCount);
       for (int i = 0; i < matchedCount; i++) {
-        int position = matchedPositions[i];
-        int entry = matchedKeys[i];
-        // The key of entry 0 is not valid, but that entry is stale.
+        int entry = matchedEntries[i];
         int key = getKey(entry);
         int number = key >>> CopyIndex.SLOT_BITS;
-        int slot = key & SLOT_MASK;
-        // An added entry is never marked stale, but few of them match.
-        if ((staleBits[entry >>> 6] >>> entry & 1) == 0
-            && slot < indexArray[number].getSize()
-            && (entry < firstEntries[indexArray.length]
-                || ((int) salt.apply(indexArray[number].getAddress(slot)) & valueMask)
-                    == values[position])) {
-          slots[number][position] = Math.max(slot, slots[number][position]);
-          matchedKeys[count++] = key;
+        if ((staleBits[entry >>> 6] >>> entry & 1) != 0
+            || (key & SLOT_MASK) >= indexArray[number].getSize()) {
+          continue;
+        }
+        if (entry < firstUncertainEntry) {
+          setSlot(slots, matchedPositions[i], key);
+        } else {
+          uncertain.add(matchedPositions[i], key);
         }
       }
-      for (int i = 0; i < count; i++) {
-        indexArray[matchedKeys[i] >>> CopyIndex.SLOT_BITS].prefetchAttributes(
-            matchedKeys[i] & SLOT_MASK);
+    }
+    long[] candidates = new long[uncertain.size() / 2];
+    for (int i = 0; i < candidates.length; i++) {
+      int key = uncertain.buffer[2 * i + 1];
+      candidates[i] = indexArray[key >>> CopyIndex.SLOT_BITS].getAddress(key & SLOT_MASK);
+    }
+    salt.apply(candidates, 0, candidates.length, candidates, 0);
+    for (int i = 0; i < candidates.length; i++) {
+      int position = uncertain.buffer[2 * i];
+      if (((int) candidates[i] & ((1 << valueBits) - 1)) == values[position]) {
+        setSlot(slots, position, uncertain.buffer[2 * i + 1]);
       }
     }
+  }
+
+  private static void setSlot(int[][] slots, int position, int key) {
+    int[] indexSlots = slots[key >>> CopyIndex.SLOT_BITS];
+    indexSlots[position] = Math.max(key & SLOT_MASK, indexSlots[position]);
   }
 
   private int startChains(int[] values) {
@@ -161,7 +165,7 @@ final class SaltedTable {
       positions = new int[values.length];
       loadedLinks = new int[values.length];
       matchedPositions = new int[values.length];
-      matchedKeys = new int[values.length];
+      matchedEntries = new int[values.length];
     }
     for (int position = 0; position < values.length; position++) {
       positions[position] = position;
@@ -174,26 +178,24 @@ final class SaltedTable {
    * Lists the entries that the loaded links match, loads the next links, and returns their number.
    * A bit for each chain costs neither a branch nor a store whose address depends on a load.
    */
-  private int advanceChains(int[] values, int valueMask, int chainCount) {
+  private int advanceChains(int[] values, int chainCount) {
     int entryMask = (1 << (PRODUCT_SHIFT + bucketBits)) - 1;
-    int comparedMask = ~entryMask | valueMask >>> SaltedLookup.MIN_VALUE_BITS;
+    int tagFactor = multiplier << bucketBits;
     int matched = 0;
     int remainingCount = 0;
     for (int start = 0; start < chainCount; start += Long.SIZE) {
       long matchedBits = 0;
       long continuedBits = 0;
       for (int i = Math.min(chainCount, start + Long.SIZE) - 1; i >= start; i--) {
-        int value = values[positions[i]];
-        int expectedLink =
-            (value * multiplier) << bucketBits | value >>> SaltedLookup.MIN_VALUE_BITS;
-        long difference = (loadedLinks[i] ^ expectedLink) & comparedMask & 0xffffffffL;
-        matchedBits = matchedBits << 1 | (difference - 1) >>> (Long.SIZE - 1);
-        continuedBits = continuedBits << 1 | (loadedLinks[i] >>> CONTINUED_SHIFT & 1);
+        int difference = (loadedLinks[i] ^ (values[positions[i]] * tagFactor)) & ~entryMask;
+        matchedBits = matchedBits << 1 | ((difference & 0xffffffffL) - 1) >>> (Long.SIZE - 1);
+        continuedBits = continuedBits << 1 | -(loadedLinks[i] & 0xffffffffL) >>> (Long.SIZE - 1);
       }
+      matchedBits &= continuedBits;
       for (; matchedBits != 0; matchedBits &= matchedBits - 1) {
         int i = start + Long.numberOfTrailingZeros(matchedBits);
         matchedPositions[matched] = positions[i];
-        matchedKeys[matched++] = (loadedLinks[i] & entryMask) >>> ENTRY_SHIFT;
+        matchedEntries[matched++] = loadedLinks[i] & entryMask;
       }
       for (; continuedBits != 0; continuedBits &= continuedBits - 1) {
         int i = start + Long.numberOfTrailingZeros(continuedBits);
@@ -202,7 +204,7 @@ final class SaltedTable {
       }
     }
     for (int i = 0; i < remainingCount; i++) {
-      loadedLinks[i] = links[(loadedLinks[i] & entryMask) >>> ENTRY_SHIFT];
+      loadedLinks[i] = links[loadedLinks[i] & entryMask];
     }
     matchedCount = matched;
     return remainingCount;
@@ -216,16 +218,10 @@ final class SaltedTable {
     int factor = multiplier;
     int firstEntry = nextEntry;
     for (int i = 0; i < count; i++) {
-      int hash = (int) batch[i];
-      int product = hash * factor;
+      int product = (int) batch[i] * factor;
       int bucket = product >>> -bits;
-      int previous = bucketHeads[bucket];
-      entryLinks[firstEntry + i] = previous;
-      bucketHeads[bucket] =
-          product << bits
-              | (firstEntry + i) << ENTRY_SHIFT
-              | (previous | -previous) >>> (Integer.SIZE - 1) << CONTINUED_SHIFT
-              | (hash >>> SaltedLookup.MIN_VALUE_BITS & HIGH_MASK);
+      entryLinks[firstEntry + i] = bucketHeads[bucket];
+      bucketHeads[bucket] = product << bits | (firstEntry + i);
     }
     nextEntry += count;
   }
@@ -246,7 +242,7 @@ final class SaltedTable {
   int countChainEntries(int value) {
     int[] values = {value};
     int count = startChains(values);
-    while (advanceChains(values, 0, 1) > 0) {
+    while (advanceChains(values, 1) > 0) {
       count++;
     }
     return count;

@@ -89,21 +89,21 @@ public final class AddressPrf {
 
   private void apply(
       Engine engine, long[] input, int offset, int count, long[] output, int outputOffset) {
-    long[] words = engine.words;
+    long[] inputBlocks = engine.inputBlocks;
+    long[] outputBlocks = engine.outputBlocks;
     for (int start = 0; start < count; start += BATCH_BLOCKS) {
       int blockCount = Math.min(BATCH_BLOCKS, count - start);
       for (int i = 0; i < blockCount; i++) {
-        words[2 * i] = input[offset + start + i];
-        words[2 * i + 1] = 0;
+        inputBlocks[2 * i] = input[offset + start + i];
       }
       // Without an optimizing compiler, bulk copies take half the time of a call for each word.
       ((Buffer) engine.inputWords).clear();
-      engine.inputWords.put(words, 0, 2 * blockCount);
+      engine.inputWords.put(inputBlocks, 0, 2 * blockCount);
       engine.encryptBlocks(this, blockCount);
       ((Buffer) engine.outputWords).clear();
-      engine.outputWords.get(words, 0, 2 * blockCount);
+      engine.outputWords.get(outputBlocks, 0, 2 * blockCount);
       for (int i = 0; i < blockCount; i++) {
-        output[outputOffset + start + i] = words[2 * i];
+        output[outputOffset + start + i] = outputBlocks[2 * i];
       }
     }
   }
@@ -113,7 +113,11 @@ public final class AddressPrf {
     final ByteBuffer output = allocateBlocks();
     final LongBuffer inputWords = input.asLongBuffer();
     final LongBuffer outputWords = output.asLongBuffer();
-    final long[] words = new long[2 * BATCH_BLOCKS];
+    final long[] outputBlocks = new long[2 * BATCH_BLOCKS];
+
+    /** The odd elements stay 0. */
+    final long[] inputBlocks = new long[2 * BATCH_BLOCKS];
+
     private final Cipher cipher;
     private @Nullable AddressPrf loadedPrf;
 

@@ -434,7 +434,8 @@ final class Exchange implements Link.Handler {
 
   private static Counter getCounter(byte kind) {
     return switch (kind) {
-      case RecordKind.PAGE, RecordKind.QUERY, RecordKind.INDEXES -> Counter.ANNOUNCEMENT_BYTES;
+      case RecordKind.PAGE, RecordKind.QUERY, RecordKind.EXTENDED_QUERY, RecordKind.INDEXES ->
+          Counter.ANNOUNCEMENT_BYTES;
       case RecordKind.REQUEST, RecordKind.BLOCK_REQUEST -> Counter.REQUEST_BYTES;
       case RecordKind.REPLY -> Counter.REPLY_BYTES;
       case RecordKind.DIRECT -> Counter.DIRECT_BYTES;

@@ -11,6 +11,7 @@ import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Request;
+import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Forwarding;
@@ -32,6 +33,7 @@ final class Fetcher {
   private final AddressSearch search;
   private final VaccineSender vaccines;
   private final SaltedLookup lookup;
+  private final Revision revision;
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
 
   /** The matches of the peer's query, which its requests may name again. */
@@ -39,7 +41,7 @@ final class Fetcher {
 
   private final ArrayDeque<byte[]> requests = new ArrayDeque<>();
   private @Nullable Announcer announcer;
-  private byte @Nullable [] query;
+  private @Nullable Query unsentQuery;
   private boolean queryReceived;
   private @Nullable ValueTable announcedValues;
   private boolean lastPageReceived;
@@ -52,7 +54,9 @@ final class Fetcher {
       Role peerRole,
       Forwarding forwarding,
       VaccineSender vaccines,
-      SaltedLookup lookup) {
+      SaltedLookup lookup,
+      Revision revision) {
+    this.revision = revision;
     this.lookup = lookup;
     this.forwarding = forwarding;
     this.vaccines = vaccines;
@@ -64,9 +68,8 @@ final class Fetcher {
     search = new AddressSearch(session, peerRole);
     int queryCount = forwarding.getListing().queryCount();
     if (queryCount > 0) {
-      Query ownQuery = search.createQuery(forwarding.disclosure(), queryCount, ownSalt);
-      wholeRequested = ownQuery.announcement() == Query.Announcement.WHOLE;
-      query = ownQuery.encode();
+      unsentQuery = search.createQuery(forwarding.disclosure(), queryCount, ownSalt, revision);
+      wholeRequested = unsentQuery.announcement() == Query.Announcement.WHOLE;
     } else {
       startAnnouncement(false);
     }
@@ -83,6 +86,8 @@ final class Fetcher {
   void handleRecord(byte kind, ByteBuffer body) {
     if (kind == RecordKind.QUERY) {
       handleQuery(Query.decode(body));
+    } else if (kind == RecordKind.EXTENDED_QUERY && revision == Revision.EXTENDED) {
+      handleQuery(Query.decode(body, revision));
     } else if (kind == RecordKind.PAGE) {
       handlePage(Page.decode(body));
     } else if (kind == RecordKind.REQUEST && announcer != null) {
@@ -102,12 +107,28 @@ final class Fetcher {
       startAnnouncement(awaitsRequests);
     }
     if (query.values().length > 0 && forwarding.disclosure().carriedCopies()) {
-      findQueried(query);
+      if (query.revision() == Revision.EXTENDED) {
+        findQueried(query);
+      } else {
+        scanForQueried(query);
+      }
+    }
+  }
+
+  private void findQueried(Query query) {
+    SaltedLookup.Matches matches = lookup.findMatches(query.values(), Query.VALUE_BITS);
+    for (Label label : Label.VALUES) {
+      CopyIndex index = node.copies().getCopies(label);
+      for (int slot : matches.getSlots(index)) {
+        if (slot != CopyIndex.ABSENT) {
+          addReply(index, index.getAddress(slot));
+        }
+      }
     }
   }
 
   /** Shares the round's one pass over the store with the offers, which follow the query. */
-  private void findQueried(Query query) {
+  private void scanForQueried(Query query) {
     ValueTable table = new ValueTable(Query.VALUE_BITS);
     table.addPage(query.values());
     CopyIndex localCopies = node.copies().getCopies(Label.LOCAL);
@@ -153,10 +174,15 @@ final class Fetcher {
     }
   }
 
+  /** Returns the values of the query that {@link #pollQuery} is yet to return. */
+  int[] getQueriedValues() {
+    return unsentQuery == null ? new int[0] : unsentQuery.values();
+  }
+
   byte @Nullable [] pollQuery() {
-    byte[] record = query;
-    query = null;
-    return record;
+    Query query = unsentQuery;
+    unsentQuery = null;
+    return query == null ? null : query.encode();
   }
 
   /** Returns the next request or reply. */

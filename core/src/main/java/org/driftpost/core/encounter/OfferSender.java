@@ -95,6 +95,17 @@ final class OfferSender {
     padding = roundNumber == 0 && forwarding.getListing().isPadded();
   }
 
+  /** Keeps {@code values}, which another list of the round has, out of its offers. */
+  void excludeValues(int[] values) {
+    entries.reserve(values);
+    for (int value : values) {
+      int entry = entries.findEntry(value);
+      if (entries.tryAdd(entry, value)) {
+        entries.setAnswer(entry, Offer.HELD);
+      }
+    }
+  }
+
   SlotSet getPeerCopies(Label label) {
     return peerCopies[label.ordinal()];
   }

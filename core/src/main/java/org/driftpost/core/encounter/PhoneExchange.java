@@ -56,7 +56,10 @@ final class PhoneExchange implements Round {
             forwarding.disclosure().labels(),
             forwarding.getPayloadBudgetBytes(),
             session.link());
-    fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines, lookup);
+    fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines, lookup, revision);
+    if (revision == Revision.EXTENDED) {
+      offers.excludeValues(fetcher.getQueriedValues());
+    }
   }
 
   @Override
@@ -120,6 +123,7 @@ final class PhoneExchange implements Round {
   private void mergeHeld(
       CopyIndex index, int[] slots, Offer offer, byte[] codes, SlotSet peerCopies) {
     peerCopies.update();
+    index.prefetchAttributes(slots);
     for (int i = 0; i < slots.length; i++) {
       if (slots[i] != CopyIndex.ABSENT
           && codes[i] == Offer.WANTED

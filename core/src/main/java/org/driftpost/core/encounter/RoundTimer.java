@@ -47,11 +47,14 @@ final class RoundTimer {
 
   /** Counts a record of either side that another round would repeat. */
   void handleRecord(byte kind, int length) {
-    if (kind == RecordKind.PAGE
-        || kind == RecordKind.QUERY
-        || kind == RecordKind.OFFER
-        || kind == RecordKind.COMPACT_OFFER) {
-      roundBytes += length;
+    switch (kind) {
+      case RecordKind.PAGE,
+          RecordKind.QUERY,
+          RecordKind.EXTENDED_QUERY,
+          RecordKind.OFFER,
+          RecordKind.COMPACT_OFFER ->
+          roundBytes += length;
+      default -> {}
     }
   }
 

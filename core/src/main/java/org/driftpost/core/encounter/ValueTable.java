@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.crypto.AddressPrf;
-import org.driftpost.core.encounter.wire.Page;
 
 /** The peer's salted hashes: sorted pages, behind a bit filter because nearly all lookups miss. */
 final class ValueTable {
@@ -41,14 +40,9 @@ final class ValueTable {
     }
     for (; filteredPageCount < pages.size(); filteredPageCount++) {
       for (int value : pages.get(filteredPageCount)) {
-        filter[(value & filterMask) >>> 6] |= getFilterBits(value);
+        filter[(value & filterMask) >>> 6] |= 1L << value;
       }
     }
-  }
-
-  /** A second bit in the same word spares most searches of the pages. */
-  private long getFilterBits(int value) {
-    return 1L << value | 1L << (value >>> (valueBits - 6));
   }
 
   int[] getPage(int pageIndex) {
@@ -66,7 +60,7 @@ final class ValueTable {
   /** Returns the index of the last page that has {@code value}, or {@link #ABSENT}. */
   int findPage(int value) {
     updateFilter();
-    boolean candidate = (~filter[(value & filterMask) >>> 6] & getFilterBits(value)) == 0;
+    boolean candidate = (filter[(value & filterMask) >>> 6] >>> value & 1) != 0;
     int pageIndex = candidate ? pages.size() - 1 : ABSENT;
     while (pageIndex != ABSENT && Arrays.binarySearch(pages.get(pageIndex), value) < 0) {
       pageIndex--;
@@ -91,26 +85,14 @@ final class ValueTable {
   /** Passes the index of each of the first {@code count} hashes that matches to {@code handler}. */
   void forEachMatch(long[] hashes, int count, IntConsumer handler) {
     updateFilter();
-    for (int i = findCandidate(hashes, 0, count);
-        i < count;
-        i = findCandidate(hashes, i + 1, count)) {
-      if (findPage(Page.getValue(hashes[i], valueBits)) != ABSENT) {
-        handler.accept(i);
-      }
-    }
-  }
-
-  /** Returns the first index that passes the filter, or {@code end}. No call slows this loop. */
-  private int findCandidate(long[] hashes, int start, int end) {
     long[] bits = filter;
     int mask = bits.length - 1;
     int shift = Long.SIZE - valueBits;
-    for (int i = start; i < end; i++) {
+    for (int i = 0; i < count; i++) {
       int value = (int) (hashes[i] >>> shift);
-      if ((bits[value >>> 6 & mask] >>> value & 1) != 0) {
-        return i;
+      if ((bits[value >>> 6 & mask] >>> value & 1) != 0 && findPage(value) != ABSENT) {
+        handler.accept(i);
       }
     }
-    return end;
   }
 }

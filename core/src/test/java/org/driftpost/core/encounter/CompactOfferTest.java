@@ -124,7 +124,8 @@ class CompactOfferTest {
     ScriptedPeer peer = network.createPeer(0, 0).addRecord(createCompactOffer()).visit(phone);
 
     assertThat(peer.recordKinds)
-        .doesNotContain(RecordKind.COMPACT_OFFER, RecordKind.COMPACT_ANSWER);
+        .doesNotContain(
+            RecordKind.COMPACT_OFFER, RecordKind.COMPACT_ANSWER, RecordKind.EXTENDED_QUERY);
     assertThat(peer.offeredEnvelopes).hasSameSizeAs(held);
   }
 
@@ -140,6 +141,7 @@ class CompactOfferTest {
             .visit(phone);
 
     assertThat(peer.recordKinds.contains(RecordKind.COMPACT_ANSWER)).isEqualTo(resident);
+    assertThat(peer.recordKinds.contains(RecordKind.EXTENDED_QUERY)).isEqualTo(resident);
     assertThat(sentRecords.stream().filter(record -> record[0] == RecordKind.CLAIM))
         .extracting(claim -> Revision.EXTENDED.negotiate(claim[1]))
         .containsExactly(resident ? Revision.EXTENDED : Revision.BASE);

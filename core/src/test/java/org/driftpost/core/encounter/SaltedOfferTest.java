@@ -11,12 +11,15 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** P4 for offers, and offers to peers whose answers do not show their stores. */
 class SaltedOfferTest {
@@ -81,18 +84,40 @@ class SaltedOfferTest {
     assertThat(peer.offeredEnvelopes).hasSameSizeAs(held);
   }
 
-  @Test
-  void queryFindsEveryCopyOfALargeStoreForAnyZone() {
+  @ParameterizedTest
+  @EnumSource(Revision.class)
+  void queryFindsEveryCopyOfALargeStoreForAnyZone(Revision revision) {
     List<byte[]> held = network.createEnvelopes(30_000, 0, network.getZone(0));
     List<byte[]> otherZone = network.createEnvelopes(5, 0, network.getZone(1));
     network.createPeer(0, 0).sendCopies(held, 0.001f).sendCopies(otherZone, 0.001f).visit(phone);
     List<byte[]> expected = IntStream.range(0, 100).mapToObj(i -> held.get(300 * i)).toList();
 
-    ScriptedPeer peer = network.createPeer(0, 0).query(expected).query(otherZone).visit(phone);
+    ScriptedPeer peer =
+        network
+            .createPeer(0, 0)
+            .setRevision(revision)
+            .query(expected)
+            .query(otherZone)
+            .visit(phone);
 
     assertThat(TestNetwork.getAddresses(peer.replies))
         .containsAll(TestNetwork.getAddresses(expected))
         .containsAll(TestNetwork.getAddresses(otherZone));
+  }
+
+  /** A forged envelope is held, and its address is still expected. */
+  @Test
+  void extendedQueryAndOffersOfOneRoundShareNoEntry() {
+    byte[] forged = network.sealMessages(phone, 1, 1).get(0);
+    forged[forged.length - 1] ^= 1;
+    network.createPeer(0, 0).sendCopies(List.of(forged), 4).sendCopies(envelopes, 4).visit(phone);
+
+    ScriptedPeer peer = network.createPeer(0, 0).setRevision(Revision.EXTENDED).visit(phone);
+
+    assertThat(phone.getCounts()).hasSize(envelopes.size() + 1);
+    assertThat(peer.isQueried(forged)).isTrue();
+    assertThat(peer.offeredEnvelopes).hasSameSizeAs(envelopes);
+    assertThat(peer.offers.get(0).values()).doesNotContain(peer.queries.get(0).values());
   }
 
   @Test

@@ -118,7 +118,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     return this;
   }
 
-  /** States {@code newRevision} in the claim. This peer still skips the records that it adds. */
+  /** States {@code newRevision} in the claim, and queries by it. This peer skips compact offers. */
   public ScriptedPeer setRevision(Revision newRevision) {
     revision = newRevision;
     return this;
@@ -194,7 +194,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   public boolean isQueried(byte[] envelope) {
     long hash = new AddressPrf(nodeSalt).apply(Envelope.getAddress(envelope, 0));
     return IntArrayList.from(queries.get(0).values())
-        .contains(Page.getValue(hash, Query.VALUE_BITS));
+        .contains(Query.computeValue(hash, queries.get(0).revision()));
   }
 
   /** Returns the value by which the node's offers name {@code address}. */
@@ -293,11 +293,13 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     }
     int[] values =
         queriedAddresses.stream()
-            .mapToInt(address -> Page.getValue(salt.apply(address), Query.VALUE_BITS))
+            .mapToInt(address -> Query.computeValue(salt.apply(address), revision))
             .toArray();
     records.addFirst(
         new Query(
-                values.length == 0 ? Query.Announcement.BUDGETED : Query.Announcement.NONE, values)
+                values.length == 0 ? Query.Announcement.BUDGETED : Query.Announcement.NONE,
+                values,
+                revision)
             .encode());
     records.addFirst(announcement.encode());
     records.addFirst(claim.array());
@@ -340,6 +342,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         }
       }
       case RecordKind.QUERY -> queries.add(Query.decode(body));
+      case RecordKind.EXTENDED_QUERY -> queries.add(Query.decode(body, Revision.EXTENDED));
       case RecordKind.REPLY -> replies.add(RecordKind.readBytes(body, body.remaining()));
       case RecordKind.OFFER -> {
         Offer offer = Offer.decode(body);

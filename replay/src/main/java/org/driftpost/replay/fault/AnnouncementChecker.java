@@ -33,7 +33,7 @@ final class AnnouncementChecker implements Device.Observer {
   public void onRecord(byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {
     byte kind = buffer[offset];
     ByteBuffer body = ByteBuffer.wrap(buffer, offset + 1, length - 1);
-    if (sent && kind == RecordKind.QUERY) {
+    if (sent && (kind == RecordKind.QUERY || kind == RecordKind.EXTENDED_QUERY)) {
       IntStream values = Arrays.stream(Query.decode(body).values());
       compareValues(Statistic.COMPARED_QUERY_PAIRS, values, Query.VALUE_BITS);
     } else if (sent && (kind == RecordKind.OFFER || kind == RecordKind.COMPACT_OFFER)) {
