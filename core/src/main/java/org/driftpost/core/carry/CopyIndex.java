@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,7 @@ public final class CopyIndex {
 
   private long cacheBytes;
   private long countedBytes;
+  private long authoredBytes;
 
   CopyIndex(long tableSeed, boolean holdsVaccines) {
     this.tableSeed = tableSeed;
@@ -116,6 +118,11 @@ public final class CopyIndex {
   /** Returns what the counted copies that others wrote take of the durable store. */
   public long getCountedBytes() {
     return countedBytes;
+  }
+
+  /** Returns the size of the records of the copies that this node wrote. */
+  public long getAuthoredBytes() {
+    return authoredBytes;
   }
 
   /** Returns the length of the {@link #URGENT} copies. */
@@ -517,6 +524,7 @@ public final class CopyIndex {
     size = 0;
     cacheBytes = 0;
     countedBytes = 0;
+    authoredBytes = 0;
     urgentBytes = 0;
     urgentAddresses.clear();
     releaseTable();
@@ -548,6 +556,8 @@ public final class CopyIndex {
       cacheBytes += (long) sign * getChargedBytes(slot);
     } else if (!hasFlag(slot, AUTHORED)) {
       countedBytes += (long) sign * getChargedBytes(slot);
+    } else {
+      authoredBytes += (long) sign * RecordStore.getRecordBytes(getLength(slot));
     }
   }
 

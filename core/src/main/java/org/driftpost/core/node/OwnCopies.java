@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
@@ -20,7 +19,6 @@ import org.driftpost.core.policy.CopyRules;
 import org.driftpost.core.policy.CountedEviction;
 import org.driftpost.core.policy.Policies;
 import org.driftpost.core.policy.RoutingPolicy;
-import org.driftpost.core.store.RecordStore;
 
 /** Carries the envelopes and vaccines that the node's channels create. */
 final class OwnCopies implements Carrier {
@@ -136,10 +134,7 @@ final class OwnCopies implements Carrier {
 
   @Override
   public long computeOwnEnvelopeBytes() {
-    CopyIndex index = copies.getCopies(Label.PRIVATE);
-    LongAdder bytes = new LongAdder();
-    index.forEachAuthored(slot -> bytes.add(RecordStore.getRecordBytes(index.getLength(slot))));
-    return bytes.sum();
+    return copies.getCopies(Label.PRIVATE).getAuthoredBytes();
   }
 
   @Override

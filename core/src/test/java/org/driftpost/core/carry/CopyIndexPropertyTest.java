@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordStore;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +53,23 @@ class CopyIndexPropertyTest {
             .isEqualTo(expected.values().stream().filter(entry -> entry.zone == 3).count());
       }
     }
+  }
+
+  @Test
+  void authoredBytesFollowTheOwnCountedCopies() {
+    CopyIndex index = new CopyIndex(1, /* holdsVaccines= */ false);
+    int authored = CopyIndex.COUNTED | CopyIndex.AUTHORED;
+    int[] flags = {authored, 0, authored, CopyIndex.COUNTED, authored};
+    for (int slot = 0; slot < flags.length; slot++) {
+      index.add(slot, slot, /* sizeClass= */ slot, 0, Envelope.FIRST_HOUR, flags[slot]);
+    }
+    index.remove(2);
+    assertThat(index.getAuthoredBytes())
+        .isEqualTo(
+            RecordStore.getRecordBytes(Envelope.getSizeClassBytes(0))
+                + RecordStore.getRecordBytes(Envelope.getSizeClassBytes(4)));
+    index.clear();
+    assertThat(index.getAuthoredBytes()).isZero();
   }
 
   private static Entry addEntry(CopyIndex index, long address, SplittableRandom random) {

@@ -76,7 +76,7 @@ final class RemoteEncounters {
           host.sendTurn(peerWorker, slice, outgoing);
         }
         if (outgoing == null || outgoing.last) {
-          side.end();
+          side.end(/* continued= */ false);
           // The task may be in the old generation by now, and would get the side promoted.
           side = null;
           host.recordSide(slice, device.index, true);

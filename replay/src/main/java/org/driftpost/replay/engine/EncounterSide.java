@@ -114,7 +114,8 @@ public final class EncounterSide {
     return incoming.last ? null : abort;
   }
 
-  public void end() {
+  /** With {@code continued}, the node keeps its hash tables for a task that follows at once. */
+  public void end(boolean continued) {
     synchronized (device) {
       device.linkRandom = visitRandom;
       LinkSide endedLink = bootCount == device.state.bootCount ? link : null;
@@ -133,7 +134,9 @@ public final class EncounterSide {
       }
       device.receiveMessages();
       device.logReleaseCompletion();
-      device.callNode(Node::releaseTables);
+      if (!continued) {
+        device.callNode(Node::releaseTables);
+      }
     }
   }
 }

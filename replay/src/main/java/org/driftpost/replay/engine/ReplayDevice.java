@@ -214,7 +214,6 @@ public final class ReplayDevice {
     }
     int sentCount = log.get(Table.SENT).size();
     callNode(running -> offerMessage(running, send, urgent));
-    callNode(Node::releaseTables);
     if (log.get(Table.SENT).size() == sentCount) {
       log.get(Table.REFUSED).add(send.message());
     }

@@ -1,11 +1,14 @@
 package org.driftpost.replay.engine;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.driftpost.replay.engine.ProcessProfile.IdleCause;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,31 @@ class TaskSchedulerTest {
     }
 
     assertThat(steps).containsExactly("first", "successor", "unrelated");
+  }
+
+  @Test
+  void nodeIsContinuedOnlyIfTheThreadTakesItsNextTask() throws InterruptedException {
+    Random random = new Random(1);
+    for (int i = 0; i < 2000; i++) {
+      int[] nodes = random.ints(0, 6).distinct().limit(1 + random.nextInt(2)).toArray();
+      submit("task", false, nodes);
+    }
+    scheduler.addHeldTasks();
+
+    int continuedCount = 0;
+    for (TaskScheduler.NodeTask task = scheduler.pollTask(null, false); task != null; ) {
+      TaskScheduler.NodeTask running = task;
+      int[] continued =
+          Arrays.stream(task.nodes)
+              .filter(node -> scheduler.isContinuedBy(running, node))
+              .toArray();
+      task = scheduler.pollTask(new TaskScheduler.Run(task, task.run(), 0), false);
+      if (continued.length > 0) {
+        assertThat(requireNonNull(task).nodes).contains(continued);
+        continuedCount++;
+      }
+    }
+    assertThat(continuedCount).isGreaterThan(1000);
   }
 
   @Test
