@@ -8,6 +8,6 @@
 
 **Fix.** A retired creator's report is waived once one of the owner's offices, which had retired the same device, binds it again. That Bind must arrive after the report, which may otherwise be about a later theft.
 
-**What remains.** A member who has no office in common with that colleague, or gets the report only after the Bind, still runs `contact decline NAME`.
+**What remains.** A member that no office has told of that colleague, or gets the report only after the Bind, still runs `contact decline NAME`.
 
-**Test.** `OfficeTransferTest.foundPhoneIsNotHeldByTheTeamOfAReplacedCreator`.
+**Test.** `OfficeTransferTest.foundPhoneIsNotHeldByTheTeamOfAReplacedCreator`. `foundPhoneIsNotHeldForAMemberThatKnowsItOnlyFromTheTeam` is expected to fail.

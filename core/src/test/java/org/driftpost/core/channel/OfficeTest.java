@@ -359,8 +359,6 @@ class OfficeTest extends OfficeFixture {
   }
 
   private void assertNewcomerJoinsFullTeam(int replacementCount) {
-    TestEndpoint chet = hire("Chet", "Red", "");
-    TestEndpoint.exchangeDirectly(north, chet);
     List<String> names = IntStream.range(0, 20).mapToObj(index -> "W" + index).toList();
     names.forEach(name -> north.fetch(hire(name, "", "").takeEnvelopes()));
     // Each joins and leaves 19 times, which adds 760 facts.
@@ -369,10 +367,12 @@ class OfficeTest extends OfficeFixture {
       putRows(
           north, names.stream().map(name -> createRow(name, team, "")).toArray(StaffEntry[]::new));
     }
+    TestEndpoint chet = hire("Chet", "Red", "");
+    TestEndpoint.exchangeDirectly(north, chet);
     for (int round = 0; round < replacementCount; round++) {
       north.getMessenger().replaceContact("Chet");
       clock.advanceSeconds(1);
-      north.fetch(scanCard(createPhone(), north, "chet").takeEnvelopes());
+      TestEndpoint.exchangeDirectly(north, scanCard(chet, north, "chet"));
     }
 
     north.fetch(hire("Bina", "Red", "").takeEnvelopes());

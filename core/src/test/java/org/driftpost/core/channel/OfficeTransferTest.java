@@ -262,7 +262,16 @@ class OfficeTransferTest extends OfficeFixture {
 
   @Test
   void foundPhoneIsNotHeldByTheTeamOfAReplacedCreator() {
-    TestEndpoint chet = hire("Chet", "Red", "");
+    assertFoundPhoneIsReachable(hire("Chet", "Red", ""));
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/CO8.md", withExceptions = AssertionError.class)
+  void foundPhoneIsNotHeldForAMemberThatKnowsItOnlyFromTheTeam() {
+    assertFoundPhoneIsReachable(hire("Chet", "Blue", "asha"));
+  }
+
+  private void assertFoundPhoneIsReachable(TestEndpoint chet) {
     settle();
     asha.getMessenger().createGroup("group", List.of("Bina", "Chet"), false);
     settle();
