@@ -66,15 +66,18 @@ class CardTest extends OfficeFixture {
   void replacedCardIsForgottenAfterItsReportPeriod() {
     putRows(north, createRow("Asha", "Red", ""));
     north.getMessenger().replaceContact("Asha");
+    removeRow(north, "asha");
+    settle();
     restore(north, north.storage.copy());
-    assertThat(north.store.getInvitationCount()).isEqualTo(2);
+    north.runDueTasks();
+    assertThat(north.store.getInvitationCount()).isEqualTo(1);
 
     for (int day = 0; day < 40; day++) {
       clock.advanceSeconds(24 * HOUR_SECONDS);
       north.runDueTasks();
     }
 
-    assertThat(north.store.getInvitationCount()).isEqualTo(1);
+    assertThat(north.store.getInvitationCount()).isZero();
   }
 
   /** The office has bound the phone to the neighbour's row, and the phone has no answer yet. */

@@ -45,7 +45,9 @@ record ContactReconciler(
     contacts.getAll().forEach(contact -> changes.markContact(contact.id));
     groups.getAll().forEach(group -> changes.markGroup(group.id));
     for (PendingInvitation invitation : invitations.list()) {
-      if (contacts.find(invitation.getContactId()) == null && !identity.isRestorePending()) {
+      if (invitation.getState() != PendingInvitation.State.REVOKED
+          && contacts.find(invitation.getContactId()) == null
+          && !identity.isRestorePending()) {
         // Damage has lost its contact.
         invitations.remove(invitation);
       }
