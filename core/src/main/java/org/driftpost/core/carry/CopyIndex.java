@@ -60,6 +60,8 @@ public final class CopyIndex {
   /** Above what a relay's stream gives a copy, so few copies of a large store are this heavy. */
   private static final int HEAVY_WEIGHT_CODE = Weight.encode(0.6f);
 
+  private static final int MAX_LIGHT_RECENT_COUNT = 512;
+
   private final EntryPages entries = new EntryPages();
   private final long tableSeed;
   private final boolean holdsVaccines;
@@ -363,27 +365,35 @@ public final class CopyIndex {
     }
   }
 
-  /** Returns 1 if the copy has lately been added or is this node's own, and otherwise 0. */
-  public int getRecentBit(int slot) {
-    return recentSlots.get(slot);
-  }
-
   /**
-   * Forgets a random eighth of the recent copies of others. One that is still heavy stays, since
-   * the rounds so far have not passed it on.
+   * Returns up to {@code maxCount} slots that a round must examine, descending: the authored
+   * copies, and the recent ones that are heavy or among the newest. A copy stays recent until its
+   * back-off is at the maximum, or it is light and {@code seed} selects it, one time in two.
    */
-  public void ageRecent(long seed) {
+  public IntArrayList pollRecent(int maxCount, long seed) {
+    IntArrayList slots = new IntArrayList(Math.min(size, maxCount / 4));
     long[] recentBits = recentSlots.words;
-    for (int word = 0; word < recentBits.length; word++) {
-      long hash = BitMixer.mix64(seed + word);
-      long bits = recentBits[word] & hash & Long.rotateLeft(hash, 21) & Long.rotateLeft(hash, 42);
-      for (; bits != 0; bits &= bits - 1) {
-        int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        if (!hasFlag(slot, AUTHORED) && getWeightCode(slot) < HEAVY_WEIGHT_CODE) {
-          recentBits[word] ^= Long.lowestOneBit(bits);
+    int lightCount = 0;
+    for (int word = (size - 1) >> 6; word >= 0 && slots.size() < maxCount; word--) {
+      long survivors = BitMixer.mix64(seed + word);
+      for (long bits = recentBits[word]; bits != 0 && slots.size() < maxCount; ) {
+        long bit = Long.highestOneBit(bits);
+        bits ^= bit;
+        int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bit);
+        long attributes = getAttributes(slot);
+        if ((Attributes.getFlags(attributes) & AUTHORED) == 0) {
+          boolean light = Attributes.getWeightCode(attributes) < HEAVY_WEIGHT_CODE;
+          if (Attributes.getBackoff(attributes) == Attributes.MAX_BACKOFF
+              || (light && ++lightCount > MAX_LIGHT_RECENT_COUNT)) {
+            recentBits[word] ^= bit;
+            continue;
+          }
+          recentBits[word] ^= light ? bit & ~survivors : 0;
         }
+        slots.add(slot);
       }
     }
+    return slots;
   }
 
   public boolean contains(long address) {
@@ -476,6 +486,7 @@ public final class CopyIndex {
 
   /** Clears what held only in the stay that has ended. The saved state needs no entry for it. */
   void resetStayAttributes() {
+    recentSlots.setBelow(size);
     for (int slot = 0; slot < size; slot++) {
       long attributes = Attributes.withBackoff(getAttributes(slot), 0);
       entries.setAttributes(

@@ -43,7 +43,7 @@ final class OfferSender {
   /** The weights that have left in this round, by label and address. */
   private final LongFloatHashMap[] sentWeights = {new LongFloatHashMap(), new LongFloatHashMap()};
 
-  private OfferQueue queue;
+  private final OfferQueue queue;
 
   /** The positions of the unanswered offer, without its padding. */
   private @Nullable IntArrayList openPositions;
@@ -65,7 +65,7 @@ final class OfferSender {
     giver = session.giver();
     history = session.history();
     history.startRound(roundNumber, node.platform().clock().getMonotonicMillis());
-    queue = forwarding.selectOffered(false);
+    queue = forwarding.selectOffered();
     remainingBytes = forwarding.getPayloadBudgetBytes();
     LinkProperties link = session.link();
     cached = new RecordBuilder(RecordKind.COPIES, link);
@@ -165,9 +165,6 @@ final class OfferSender {
         boolean atRelay = answer == Offer.HELD_AT_RELAY;
         forwarding.handlePeerHolds(selection.getIndex(position), slots[i], openWeights[i], atRelay);
       }
-    }
-    if (queue.needsWholeStore()) {
-      queue = forwarding.selectOffered(true).continueFrom(queue);
     }
   }
 

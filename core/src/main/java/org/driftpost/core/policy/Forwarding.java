@@ -35,8 +35,8 @@ public interface Forwarding {
     return new IntArrayList();
   }
 
-  /** Returns the envelopes to offer. Unless {@code whole}, a large store is only sampled. */
-  OfferQueue selectOffered(boolean whole);
+  /** Returns the envelopes to offer. Of a large store, the peer's answers decide which. */
+  OfferQueue selectOffered();
 
   /** Returns the bytes of envelopes and vaccines that this node may send in the round. */
   long getPayloadBudgetBytes();

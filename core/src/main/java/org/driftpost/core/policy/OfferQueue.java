@@ -2,47 +2,45 @@ package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.stream.IntStream;
 import org.driftpost.core.carry.Attributes;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.Weight;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
 
 /**
  * Orders one round's offers and copies, and stops offering where the peer lacks too little.
  *
- * <p>The candidates are stratified by value, by age and by how often their last offers found them
- * held. Each stratum is offered in a pseudorandom order, so its answers so far estimate the share
- * that the peer lacks. Two phones that have just met therefore exchange a small sample, with no
- * state that could identify either. journal/phone-round.md has the measurements.
+ * <p>The candidates are stratified by value and by how often their last offers found them held. A
+ * stratum's answers so far estimate the share of it that the peer lacks. Two phones that have just
+ * met therefore exchange a small sample, with no state that could identify either. A {@link Source}
+ * adds candidates between the offers. journal/selection.md has the measurements.
  */
 public final class OfferQueue {
+  /** Finds further candidates from the answers. */
+  interface Source {
+    Source NONE = new Source() {};
+
+    /** Records that the peer lacks a copy of {@code value}, which was found at {@code slot}. */
+    default void handleWanted(Label label, int slot, float value) {}
+
+    /** Adds what the answers call for. No offer is open. */
+    default void addCandidates(OfferQueue queue) {}
+  }
+
   public static final int NONE = -1;
 
   /** The level of flooded copies. Each further level halves the value. */
   static final int FLOOD_LEVEL = 0;
 
   private static final int LEVEL_COUNT = 32;
-  private static final int LEVEL_SHIFT = 8;
 
   /** Level 1 has the values from 8. */
   private static final int FIRST_LEVEL_EXPONENT = 3;
 
-  /** Recent copies that no offer has found held, other recent ones, and two classes of older. */
-  private static final int CLASS_COUNT = 4;
-
-  private static final int FIRST_OLDER_CLASS = 2;
-
-  /** The classes of older copies by back-off, and then those of recent ones. */
-  private static final byte[] CLASSES = {2, 2, 2, 3, 0, 1, 1, 1};
-
-  /** A peer that lacks this many older copies of a sample is worth a pass over the whole store. */
-  private static final int MAX_SAMPLED_WANTED_COUNT = 48;
+  /** By the offers in a row that have found a copy held: none, one or two, and more. */
+  private static final int CLASS_COUNT = 3;
 
   private static final int STRATUM_COUNT = LEVEL_COUNT * CLASS_COUNT;
-
-  /** Bounds a round's memory. It is more than Wi-Fi carries in half a minute. */
-  private static final int MAX_CANDIDATE_COUNT = 49_152;
 
   /**
    * The cost of an offer's entry and its answer, in envelopes of mean length. Its bytes are far
@@ -63,79 +61,68 @@ public final class OfferQueue {
   /** Flooding gets one byte for this many others: a fifth of the link. */
   private static final int FLOOD_DIVISOR = 4;
 
-  /** A prime above the size of any stratum, so that its multiples visit every position. */
-  private static final int STRIDE = 1_000_003;
-
   private final Selection selection;
-  private final int[] starts;
+  private final Source source;
   private final float price;
   private final long floodAllowanceBytes;
-  private final int rotation;
-  private final boolean sampled;
+
+  /** By position, the next one of its stack: its stratum's candidates, or its wanted copies. */
+  private int[] nextPositions = {};
+
+  // By stratum.
+  private final int[] candidateTops = new int[STRATUM_COUNT];
+  private final int[] candidateCounts = new int[STRATUM_COUNT];
+  private final int[] wantedTops = new int[STRATUM_COUNT];
+  private final int[] wantedCounts = new int[STRATUM_COUNT];
   private final int[] offeredCounts = new int[STRATUM_COUNT];
   private final float[] usefulCounts = new float[STRATUM_COUNT];
 
-  /**
-   * By stratum, the value that its next entries move per byte; and the same if they pay, else 0.
-   */
+  /** By stratum, the value that its next entries move per byte, and the same if they pay or 0. */
   private final float[] scores = new float[STRATUM_COUNT];
 
   private final float[] payingScores = new float[STRATUM_COUNT];
-  private final BitSet wanted = new BitSet();
-  private final int[] wantedCountsByLevel = new int[LEVEL_COUNT];
 
-  /** The strata that have candidates, ascending. */
-  private final int[] strata;
+  /** By stratum, 1 if {@link #addCandidates} keeps its copies, and otherwise 0. */
+  private final byte[] admittedBits = new byte[STRATUM_COUNT];
 
-  private int olderWantedCount;
+  /** Bit n is set if level n has a wanted copy. */
+  private int wantedLevelBits;
+
+  /** No later stratum has had a candidate. */
+  private int endStratum;
+
+  private boolean sourceDue;
   private long floodBytes;
   private long ordinaryBytes;
 
   /**
-   * @param sampled whether the candidates come from a part of the store
    * @param floodAllowanceBytes what flooding may take, however little else is sent
    */
-  OfferQueue(
-      Selection.Builder candidates,
-      boolean sampled,
-      float price,
-      long floodAllowanceBytes,
-      long seed) {
+  OfferQueue(CopyStore copies, Source source, float price, long floodAllowanceBytes) {
+    selection = new Selection(copies.getCopies(Label.LOCAL), copies.getCopies(Label.PRIVATE));
+    this.source = source;
     this.price = price;
     this.floodAllowanceBytes = floodAllowanceBytes;
-    selection = candidates.build(MAX_CANDIDATE_COUNT);
-    starts = selection.rankStarts;
-    strata = IntStream.range(0, STRATUM_COUNT).filter(i -> starts[i] < starts[i + 1]).toArray();
-    this.sampled = sampled;
-    rotation = (int) (seed >>> (Integer.SIZE + 1));
-    Arrays.stream(strata).forEach(this::updateScore);
+    Arrays.fill(admittedBits, (byte) 1);
+    for (int stratum = 0; stratum < STRATUM_COUNT; stratum++) {
+      updateScore(stratum);
+    }
   }
 
   public Selection getSelection() {
     return selection;
   }
 
-  /** Returns whether the candidates are a sample of a store of which the peer lacks much. */
-  public boolean needsWholeStore() {
-    return sampled && olderWantedCount >= MAX_SAMPLED_WANTED_COUNT;
-  }
-
-  /** Takes over the round from {@code previous}, whose wanted copies become candidates again. */
-  public OfferQueue continueFrom(OfferQueue previous) {
-    floodBytes = previous.floodBytes;
-    ordinaryBytes = previous.ordinaryBytes;
-    return this;
-  }
-
   /** Returns whether an offer is due: fewer than {@code count} wanted copies are as valuable. */
   public boolean needsOffer(int count) {
-    int stratum = findBestStratum(false);
-    if (stratum == NONE) {
+    pollSource();
+    int best = findBestStratum(payingScores);
+    if (best == NONE) {
       return false;
     }
     int wantedCount = 0;
-    for (int level = getFirstStratum() / CLASS_COUNT; level <= stratum / CLASS_COUNT; level++) {
-      wantedCount += wantedCountsByLevel[level];
+    for (int stratum = getFirstStratum(); stratum / CLASS_COUNT <= best / CLASS_COUNT; stratum++) {
+      wantedCount += wantedCounts[stratum];
     }
     return wantedCount < count;
   }
@@ -146,32 +133,45 @@ public final class OfferQueue {
    * @param padded whether the offer has {@code maxCount} entries anyway, so that each one is free
    */
   public IntArrayList pollOffered(int maxCount, boolean padded) {
+    pollSource();
     IntArrayList positions = new IntArrayList(maxCount);
     int stratum;
-    while (positions.size() < maxCount && (stratum = findBestStratum(padded)) != NONE) {
-      int size = starts[stratum + 1] - starts[stratum];
-      int offered = offeredCounts[stratum];
-      int end = Math.min(size, offered + Math.min(4 + offered / 4, maxCount - positions.size()));
-      int step = STRIDE % size;
-      int offset = (int) ((rotation + (long) offered * STRIDE) % size);
-      for (int i = offered; i < end; i++) {
-        positions.add(starts[stratum] + offset);
-        offset += step - size;
-        offset += size & offset >> (Integer.SIZE - 1);
+    while (positions.size() < maxCount
+        && (stratum = findBestStratum(padded ? scores : payingScores)) != NONE) {
+      int count = Math.min(4 + offeredCounts[stratum] / 4, maxCount - positions.size());
+      count = Math.min(count, candidateCounts[stratum]);
+      int position = candidateTops[stratum];
+      for (int i = 0; i < count; i++) {
+        positions.add(position);
+        position = nextPositions[position];
       }
-      offeredCounts[stratum] = end;
+      candidateTops[stratum] = position;
+      candidateCounts[stratum] -= count;
+      offeredCounts[stratum] += count;
       updateScore(stratum);
     }
     return positions;
+  }
+
+  private void pollSource() {
+    if (sourceDue) {
+      sourceDue = false;
+      source.addCandidates(this);
+    }
   }
 
   public void handleWanted(int position) {
     int stratum = selection.getRank(position);
     usefulCounts[stratum]++;
     updateScore(stratum);
-    olderWantedCount += stratum % CLASS_COUNT >= FIRST_OLDER_CLASS ? 1 : 0;
-    wanted.set(position);
-    wantedCountsByLevel[stratum / CLASS_COUNT]++;
+    nextPositions[position] = wantedTops[stratum];
+    wantedTops[stratum] = position;
+    wantedCounts[stratum]++;
+    int level = stratum / CLASS_COUNT;
+    wantedLevelBits |= 1 << level;
+    source.handleWanted(
+        selection.getLabel(position), selection.getSelectedSlot(position), getValue(level));
+    sourceDue = true;
   }
 
   public void handleVaccinated(int position) {
@@ -181,19 +181,31 @@ public final class OfferQueue {
 
   /** Returns the position of the most valuable wanted copy that may leave now, or none. */
   public int peekWanted() {
-    for (int level = getFirstStratum() / CLASS_COUNT; level < LEVEL_COUNT; level++) {
-      if (wantedCountsByLevel[level] > 0) {
-        return wanted.nextSetBit(starts[level * CLASS_COUNT]);
+    int levelBits = wantedLevelBits & (-1 << (getFirstStratum() / CLASS_COUNT));
+    return levelBits == 0
+        ? NONE
+        : wantedTops[findWantedStratum(Integer.numberOfTrailingZeros(levelBits))];
+  }
+
+  private int findWantedStratum(int level) {
+    for (int stratum = level * CLASS_COUNT; stratum < (level + 1) * CLASS_COUNT; stratum++) {
+      if (wantedCounts[stratum] > 0) {
+        return stratum;
       }
     }
     return NONE;
   }
 
-  /** Records that the wanted copy has taken {@code length} bytes of the link. */
+  /** Records that the copy from {@link #peekWanted} has taken {@code length} bytes of the link. */
   public void handleSent(int position, int length) {
-    wanted.clear(position);
-    wantedCountsByLevel[selection.getRank(position) / CLASS_COUNT]--;
-    if (position < starts[CLASS_COUNT]) {
+    int stratum = selection.getRank(position);
+    assert position == wantedTops[stratum] : "the position is not the one from peekWanted";
+    wantedTops[stratum] = nextPositions[position];
+    int level = stratum / CLASS_COUNT;
+    if (--wantedCounts[stratum] == 0 && findWantedStratum(level) == NONE) {
+      wantedLevelBits &= ~(1 << level);
+    }
+    if (level == FLOOD_LEVEL) {
       floodBytes += length;
     } else {
       ordinaryBytes += length;
@@ -205,16 +217,14 @@ public final class OfferQueue {
     return flooding ? 0 : CLASS_COUNT;
   }
 
-  /** Returns the stratum whose next entries move the most value per byte, if they pay at all. */
-  private int findBestStratum(boolean free) {
-    float[] candidates = free ? scores : payingScores;
+  /** Returns the stratum with candidates that has the highest positive score, or none. */
+  private int findBestStratum(float[] stratumScores) {
     int best = NONE;
     float bestScore = 0;
-    int firstStratum = getFirstStratum();
-    for (int stratum : strata) {
-      if (stratum >= firstStratum && candidates[stratum] > bestScore) {
+    for (int stratum = getFirstStratum(); stratum < endStratum; stratum++) {
+      if (stratumScores[stratum] > bestScore && candidateCounts[stratum] > 0) {
         best = stratum;
-        bestScore = candidates[stratum];
+        bestScore = stratumScores[stratum];
       }
     }
     return best;
@@ -222,55 +232,100 @@ public final class OfferQueue {
 
   private void updateScore(int stratum) {
     int level = stratum / CLASS_COUNT;
-    float value = Weight.decode(Weight.CODE_LIMIT - (level << LEVEL_SHIFT));
-    float lacked = (usefulCounts[stratum] + PRIOR_USEFUL_COUNT) / (offeredCounts[stratum] + 1);
+    float value = getValue(level);
+    float lacked = estimateLackedShare(stratum);
     float efficiency = lacked / (lacked + ENTRY_COST);
     // Every candidate is above its own price, so it is worth at least one offer in two.
-    float minEfficiency = level == 0 ? 1 / FLOOD_PRICE_RATIO : Math.min(0.5f, price / value);
-    boolean exhausted = offeredCounts[stratum] == starts[stratum + 1] - starts[stratum];
-    scores[stratum] = exhausted ? 0 : efficiency * value;
+    float minEfficiency =
+        level == FLOOD_LEVEL ? 1 / FLOOD_PRICE_RATIO : Math.min(0.5f, price / value);
+    scores[stratum] = efficiency * value;
     payingScores[stratum] = efficiency > minEfficiency ? scores[stratum] : 0;
   }
 
-  /** Adds a copy to {@code candidates} with its stratum as the rank. */
-  static void addCandidate(Selection.Builder candidates, CopyIndex index, int slot, float value) {
-    addAtLevel(candidates, index, slot, getLevel(value));
+  private float estimateLackedShare(int stratum) {
+    return (usefulCounts[stratum] + PRIOR_USEFUL_COUNT) / (offeredCounts[stratum] + 1);
   }
 
   /**
-   * As {@link #addCandidate} for each of {@code slots} whose value is positive. It consumes the
-   * list.
+   * Makes {@link #addCandidates} drop what the round will not offer: the strata that no longer pay,
+   * and the levels below {@code maxCandidateCount} candidates, or below those of which the peer is
+   * expected to lack {@code maxWantedCount}. Returns the least value that remains.
    */
-  static void addCandidates(
-      Selection.Builder candidates, CopyIndex index, IntArrayList slots, OfferValuation values) {
-    for (int i = 0; i < slots.size(); i++) {
-      int slot = slots.buffer[i];
-      long attributes = index.getAttributes(slot);
-      float value = values.computeRank(attributes);
-      // All ones for the value 0. A branch would be mispredicted for every third copy.
-      int rejected = (Float.floatToRawIntBits(value) - 1) >> (Integer.SIZE - 1);
-      int stratum = getStratum(attributes, index.getRecentBit(slot), getLevel(value));
-      slots.buffer[i] = Selection.Builder.rankSlot(slot, stratum | rejected);
+  float restrictAdmission(int maxCandidateCount, int maxWantedCount) {
+    int candidateCount = 0;
+    float wantedCount = 0;
+    int lastLevel = FLOOD_LEVEL;
+    for (int level = FLOOD_LEVEL + 1; level < LEVEL_COUNT; level++) {
+      for (int stratum = level * CLASS_COUNT; stratum < (level + 1) * CLASS_COUNT; stratum++) {
+        if (payingScores[stratum] > 0 && candidateCounts[stratum] > 0) {
+          candidateCount += candidateCounts[stratum];
+          wantedCount += candidateCounts[stratum] * estimateLackedShare(stratum);
+        }
+        wantedCount += wantedCounts[stratum];
+      }
+      boolean reachable = candidateCount < maxCandidateCount && wantedCount < maxWantedCount;
+      for (int stratum = level * CLASS_COUNT; stratum < (level + 1) * CLASS_COUNT; stratum++) {
+        boolean admitted = reachable && payingScores[stratum] > 0;
+        admittedBits[stratum] = (byte) (admitted ? 1 : 0);
+        lastLevel = admitted ? level : lastLevel;
+      }
     }
-    candidates.addRanked(index, slots);
+    return lastLevel == LEVEL_COUNT - 1 ? 0 : getValue(lastLevel);
   }
 
-  static void addAtLevel(Selection.Builder candidates, CopyIndex index, int slot, int level) {
-    candidates.addAtRank(
-        index, slot, getStratum(index.getAttributes(slot), index.getRecentBit(slot), level));
+  void addCandidate(CopyIndex index, int slot, int level) {
+    reserveCandidates(1);
+    pushCandidate(index, slot, getStratum(index.getAttributes(slot), level));
   }
 
-  static boolean isWithheld(CopyIndex index, int slot) {
-    return index.hasFlag(slot, CopyIndex.QUARANTINED);
+  /**
+   * Adds those of the first {@code count} slots whose value is positive and admitted. The last is
+   * offered first. It overwrites both arrays.
+   */
+  void addCandidates(
+      CopyIndex index, int[] slots, long[] attributes, int count, OfferValuation values) {
+    int acceptedCount = 0;
+    for (int i = 0; i < count; i++) {
+      float value = values.computeRank(attributes[i]);
+      int stratum = getStratum(attributes[i], getLevel(value));
+      slots[acceptedCount] = slots[i];
+      attributes[acceptedCount] = stratum;
+      // A branch would be mispredicted for every third copy.
+      int positiveBit = -Float.floatToRawIntBits(value) >>> (Integer.SIZE - 1);
+      acceptedCount += admittedBits[stratum] & positiveBit;
+    }
+    reserveCandidates(acceptedCount);
+    for (int i = 0; i < acceptedCount; i++) {
+      pushCandidate(index, slots[i], (int) attributes[i]);
+    }
   }
 
-  private static int getLevel(float value) {
+  void reserveCandidates(int count) {
+    selection.reserve(count);
+    if (nextPositions.length < selection.getAddresses().length) {
+      nextPositions = Arrays.copyOf(nextPositions, selection.getAddresses().length);
+    }
+  }
+
+  private void pushCandidate(CopyIndex index, int slot, int stratum) {
+    int position = selection.append(index, slot, stratum);
+    nextPositions[position] = candidateTops[stratum];
+    candidateTops[stratum] = position;
+    candidateCounts[stratum]++;
+    endStratum = Math.max(endStratum, stratum + 1);
+  }
+
+  static int getLevel(float value) {
     return Math.max(
         1, Math.min(LEVEL_COUNT - 1, FIRST_LEVEL_EXPONENT + 1 - Math.getExponent(value)));
   }
 
-  private static int getStratum(long attributes, int recentBit, int level) {
-    int classIndex = recentBit * (CLASSES.length / 2) + Attributes.getBackoff(attributes);
-    return level * CLASS_COUNT + CLASSES[classIndex];
+  /** Returns the least value of {@code level}. */
+  private static float getValue(int level) {
+    return (float) (1 << (FIRST_LEVEL_EXPONENT + 1)) / (1L << level);
+  }
+
+  private static int getStratum(long attributes, int level) {
+    return level * CLASS_COUNT + (Attributes.getBackoff(attributes) + 1) / 2;
   }
 }

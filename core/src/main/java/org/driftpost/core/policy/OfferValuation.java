@@ -68,12 +68,15 @@ final class OfferValuation {
     }
   }
 
-  /** Returns, by destination, a weight code that every copy with a positive rank exceeds. */
-  int[] getMinWeightCodes() {
+  /**
+   * Returns, by destination, a weight code that every copy with a rank of {@code minValue} exceeds.
+   */
+  int[] getMinWeightCodes(float minValue) {
     int[] codes = new int[valuation.getZoneCount()];
     for (int zone = 0; zone < codes.length; zone++) {
       float maxUtility = holderFactors[2 * zone];
-      codes[zone] = Weight.encode(valuation.findMinWeight(zone, getPrice(zone) / maxUtility)) - 1;
+      float value = Math.max(minValue, getPrice(zone));
+      codes[zone] = Weight.encode(valuation.findMinWeight(zone, value / maxUtility)) - 1;
     }
     return codes;
   }

@@ -1,14 +1,13 @@
 package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
 
-/** Copies chosen for one link, best first. A copy may be gone by the time that its turn comes. */
+/** Copies chosen for one link. A copy may be gone by the time that its turn comes. */
 public final class Selection {
   private static final int RANK_BITS = 9;
   private static final int RANK_COUNT = 1 << RANK_BITS;
@@ -18,40 +17,48 @@ public final class Selection {
   /** The local index, and the private one. */
   private final CopyIndex[] indexes;
 
-  private final long[] addresses;
+  private long[] addresses;
 
-  /** The label above the slot that the copy had when it was selected. */
-  private final int[] keys;
+  /** The rank and the label above the slot that the copy had when it was selected. */
+  private int[] keys;
 
-  /** The first position of each rank, and the size. */
-  final int[] rankStarts = new int[RANK_COUNT + 1];
+  private int size;
 
-  private Selection(Builder builder, int size) {
-    indexes = new CopyIndex[] {builder.localIndex, builder.privateIndex};
-    addresses = new long[size];
-    keys = new int[size];
-    for (int rank = 0; rank < RANK_COUNT; rank++) {
-      rankStarts[rank + 1] = Math.min(size, rankStarts[rank] + builder.countsByRank[rank]);
+  /** Creates an empty selection, which {@link #append} extends in any order of ranks. */
+  Selection(CopyIndex localIndex, CopyIndex privateIndex) {
+    indexes = new CopyIndex[] {localIndex, privateIndex};
+    addresses = new long[0];
+    keys = new int[0];
+  }
+
+  /** Makes space for {@code count} more copies, and for exactly as many at the first call. */
+  void reserve(int count) {
+    if (size + count > keys.length) {
+      int capacity = Math.max(size + count, 2 * keys.length);
+      addresses = Arrays.copyOf(addresses, capacity);
+      keys = Arrays.copyOf(keys, capacity);
     }
-    int[] nextPositions = rankStarts.clone();
-    for (IntArrayList run : builder.keyRuns) {
-      for (int i = 0; i < run.size(); i++) {
-        int key = run.buffer[i];
-        int position = nextPositions[key >>> RANK_SHIFT]++;
-        if (position < size) {
-          keys[position] = key;
-          addresses[position] =
-              indexes[key >>> CopyIndex.SLOT_BITS & 1].getAddress(key & (PRIVATE_BIT - 1));
-        }
-      }
-    }
+  }
+
+  /** Adds a copy for which {@link #reserve} has made space, and returns its position. */
+  int append(CopyIndex index, int slot, int rank) {
+    keys[size] = createKey(index == indexes[0], slot, rank);
+    addresses[size] = index.getAddress(slot);
+    return size++;
+  }
+
+  private static int createKey(boolean local, int slot, int rank) {
+    return rank << RANK_SHIFT | (local ? 0 : PRIVATE_BIT) | slot;
   }
 
   public int getSize() {
-    return addresses.length;
+    return size;
   }
 
-  /** Returns the addresses by position, for bulk hashing. The caller must not change the array. */
+  /**
+   * Returns the addresses by position, for bulk hashing. The caller must not change the array. That
+   * of an {@link OfferQueue} has spare elements, and is replaced as the selection grows.
+   */
   public long[] getAddresses() {
     return addresses;
   }
@@ -78,7 +85,11 @@ public final class Selection {
 
   /** Returns the copy's slot in its index now, or {@link CopyIndex#ABSENT}. */
   public int findSlot(int position) {
-    return getIndex(position).find(addresses[position], keys[position] & (PRIVATE_BIT - 1));
+    return getIndex(position).find(addresses[position], getSelectedSlot(position));
+  }
+
+  int getSelectedSlot(int position) {
+    return keys[position] & (PRIVATE_BIT - 1);
   }
 
   /** As {@link #findSlot} for each position. It also prefetches the copies' attributes. */
@@ -103,9 +114,6 @@ public final class Selection {
     private final CopyIndex localIndex;
     private final CopyIndex privateIndex;
     private final IntArrayList keys = new IntArrayList(0);
-
-    /** {@link #keys}, and the lists that {@link #addRanked} has taken over. */
-    private final List<IntArrayList> keyRuns = new ArrayList<>(List.of(keys));
 
     private final int[] countsByRank = new int[RANK_COUNT];
 
@@ -143,37 +151,28 @@ public final class Selection {
     /** Rank 0 comes first. */
     void addAtRank(CopyIndex index, int slot, int rank) {
       countsByRank[rank]++;
-      keys.add(rank << RANK_SHIFT | (index == localIndex ? 0 : PRIVATE_BIT) | slot);
+      keys.add(createKey(index == localIndex, slot, rank));
     }
 
-    /** Returns an element for {@link #addRanked}. The rank -1 rejects the copy. */
-    static int rankSlot(int slot, int rank) {
-      return rank << RANK_SHIFT | slot;
-    }
-
-    /** Adds the results of {@link #rankSlot} with ranks up to 255, and takes over the list. */
-    void addRanked(CopyIndex index, IntArrayList rankedSlots) {
-      int[] buffer = rankedSlots.buffer;
-      int labelBit = index == localIndex ? 0 : PRIVATE_BIT;
-      int count = 0;
-      for (int start = 0; start < rankedSlots.size(); start += Long.SIZE) {
-        long accepted = 0;
-        for (int i = Math.min(rankedSlots.size(), start + Long.SIZE) - 1; i >= start; i--) {
-          accepted = accepted << 1 | ~buffer[i] >>> (Integer.SIZE - 1);
-        }
-        for (; accepted != 0; accepted &= accepted - 1) {
-          int key = buffer[start + Long.numberOfTrailingZeros(accepted)];
-          countsByRank[key >>> RANK_SHIFT]++;
-          buffer[count++] = key | labelBit;
+    /** Returns the first {@code maxCount} copies in the order of their ranks. */
+    Selection build(int maxCount) {
+      Selection selection = new Selection(localIndex, privateIndex);
+      selection.reserve(Math.min(maxCount, keys.size()));
+      selection.size = selection.keys.length;
+      int[] nextPositions = new int[RANK_COUNT];
+      for (int rank = 1; rank < RANK_COUNT; rank++) {
+        nextPositions[rank] = nextPositions[rank - 1] + countsByRank[rank - 1];
+      }
+      for (int i = 0; i < keys.size(); i++) {
+        int key = keys.buffer[i];
+        int position = nextPositions[key >>> RANK_SHIFT]++;
+        if (position < selection.size) {
+          selection.keys[position] = key;
+          selection.addresses[position] =
+              selection.getIndex(position).getAddress(selection.getSelectedSlot(position));
         }
       }
-      rankedSlots.elementsCount = count;
-      keyRuns.add(rankedSlots);
-    }
-
-    Selection build(int maxCount) {
-      int count = keyRuns.stream().mapToInt(IntArrayList::size).sum();
-      return new Selection(this, Math.min(maxCount, count));
+      return selection;
     }
   }
 }

@@ -56,11 +56,11 @@ record SprayPolicy(CopyStore copies, CountedEviction eviction, int initialCount)
   }
 
   @Override
-  public OfferQueue selectOffered(boolean whole) {
-    Selection.Builder builder = new Selection.Builder(copies);
+  public OfferQueue selectOffered() {
+    OfferQueue queue = new OfferQueue(copies, OfferQueue.Source.NONE, 0, 0);
     collectNewestFirst(
-        2, (index, slot, value) -> OfferQueue.addCandidate(builder, index, slot, value));
-    return new OfferQueue(builder, false, 0, 0, 0);
+        2, (index, slot, value) -> queue.addCandidate(index, slot, OfferQueue.getLevel(value)));
+    return queue;
   }
 
   @Override

@@ -115,8 +115,8 @@ record WeightedForwarding(
   }
 
   @Override
-  public OfferQueue selectOffered(boolean whole) {
-    return new OfferSelector(this).select(whole);
+  public OfferQueue selectOffered() {
+    return new OfferSelector(this).createQueue();
   }
 
   @Override

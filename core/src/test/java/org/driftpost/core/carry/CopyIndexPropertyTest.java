@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.driftpost.core.envelope.Envelope;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +52,31 @@ class CopyIndexPropertyTest {
             .isEqualTo(expected.values().stream().filter(entry -> entry.zone == 3).count());
       }
     }
+  }
+
+  @Test
+  void copyIsRecentWhileItIsAuthoredOrHeavyAndNotOftenHeld() {
+    CopyIndex index = new CopyIndex(1, /* holdsVaccines= */ false);
+    for (int slot = 0; slot < 3000; slot++) {
+      index.add(slot, 0, 0, 0, Envelope.FIRST_HOUR, slot == 5 ? CopyIndex.AUTHORED : 0);
+    }
+    for (int slot : new int[] {70, 71}) {
+      index.setWeight(slot, 1);
+    }
+    for (int slot : new int[] {5, 71}) {
+      index.setBackoff(slot, Attributes.MAX_BACKOFF);
+    }
+
+    assertThat(index.pollRecent(4096, 0).toArray())
+        .hasSize(514)
+        .startsWith(2999, 2998)
+        .endsWith(2488, 70, 5);
+    for (int round = 1; round < 30; round++) {
+      index.pollRecent(4096, 100 * round);
+    }
+    assertThat(index.pollRecent(4096, 0).toArray()).containsExactly(70, 5);
+    index.resetStayAttributes();
+    assertThat(index.pollRecent(4096, 0).toArray()).endsWith(71, 70, 5);
   }
 
   private static Entry addEntry(CopyIndex index, long address, SplittableRandom random) {

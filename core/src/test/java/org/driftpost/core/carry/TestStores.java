@@ -9,10 +9,10 @@ import org.driftpost.core.testing.TestNetwork;
 import org.driftpost.core.time.NodeClock;
 
 /** Opens a {@link CopyStore} without a node. */
-final class TestStores {
+public final class TestStores {
   private TestStores() {}
 
-  static CopyStore load(TestNetwork network, MemoryStorage disk, long stayId) {
+  public static CopyStore load(TestNetwork network, MemoryStorage disk, long stayId) {
     SharedStorage storage = new SharedStorage(disk);
     RecordStore records = storage.openRecordStore(NodeListener.NONE);
     NodeClock clock = new NodeClock(network.clock, records);

@@ -2,6 +2,7 @@ package org.driftpost.core.encounter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.NodeListener;
@@ -39,6 +40,35 @@ class LargeStoreTest {
     assertThat(resident.getCounts().keySet()).containsAll(addresses);
   }
 
+  /** A sample of 2,048 slots has about 100 of the lacked copies, and the others are beside them. */
+  @Test
+  void peerGetsAllCopiesThatArrivedWithASampledOne() {
+    TestDevice resident = network.addDevice(Role.PHONE, 0, 40_000_000, NodeListener.NONE);
+    depositCopies(10_000, 0.5f, carrier, resident);
+    List<Long> addresses = depositCopies(1000, 0.5f);
+    depositCopies(10_000, 0.5f, carrier, resident);
+    runIdleRounds();
+
+    network.meet(carrier, resident);
+
+    assertThat(resident.getCounts().keySet()).containsAll(addresses);
+  }
+
+  /** Most blocks have none of the heavier copies in the sample, or no wanted one. */
+  @Test
+  void peerThatWantsManyCopiesGetsThoseOfEveryBlock() {
+    List<Long> addresses = new ArrayList<>();
+    for (int block = 0; block < 20; block++) {
+      addresses.addAll(depositCopies(1, 0.25f));
+      depositCopies(1024, 0.00001f);
+    }
+    addresses.addAll(depositCopies(1000, 1));
+    runIdleRounds();
+
+    assertThat(network.createPeer(0, 0).visit(carrier).getOfferedAddresses())
+        .containsAll(addresses);
+  }
+
   @Test
   void queriesReachTheCopiesInTheMiddleOfTheStore() {
     depositCopies(30_000, 0.00001f);
@@ -61,8 +91,14 @@ class LargeStoreTest {
   }
 
   private List<Long> depositCopies(int count, float weight) {
+    return depositCopies(count, weight, carrier);
+  }
+
+  private List<Long> depositCopies(int count, float weight, TestDevice... devices) {
     List<byte[]> envelopes = network.createEnvelopes(count, 0, network.getZone(0));
-    network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, weight).visit(carrier);
+    for (TestDevice device : devices) {
+      network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, weight).visit(device);
+    }
     return TestNetwork.getAddresses(envelopes);
   }
 }

@@ -1,0 +1,86 @@
+# Selection that costs what the peer lacks
+
+## Problem
+
+A round valuated a window of 8,192 copies of each label and up to 8,192 recent ones. Once the peer had wanted 48 older copies, it discarded that work and valuated the whole store.
+That was 17% of a full-size `survey` on day 4, of which the whole passes were 10.5, and 16% of the encounters of `survey` 0.02 with `--load 3` (below: *triple load*).
+
+A trace of one round in 20 at triple load, hours 72 to 82, seed 7, `--hardware android`:
+
+| Pass | Share of the rounds | Candidates | Offered | Wanted |
+|---|---|---|---|---|
+| The window and the recent copies | 100% | 11,700 | 2,700 | 150 |
+| The whole store, of 72,000 copies | 22% | 42,600 | 9,100 more | 1,170 |
+
+**Roofline.** A round must read 16 bytes for each entry that it offers, and it sends only the wanted 400. It read 32,000 slots, and offered 5,000.
+An offered entry costs both phones about nine times as much as a candidate, so a design that valuates less and offers more would lose.
+
+## What predicts a wanted copy
+
+Logarithmic loss of predicting each answer of the trace from the other answers of its round and group:
+
+| Group | Loss |
+|---|---|
+| None: one share for all rounds | 0.263 |
+| Age and back-off | 0.171 |
+| Those and the value: the strata of 0.5.0 | 0.150 |
+| Age, back-off and the label; the destination; the expiry; the relay flag | 0.164; 0.155; 0.156; 0.160 |
+| Age, back-off and the block of 512 slots | **0.131** |
+
+Slots are roughly in order of arrival, and copies that came in one stream or from one peer are lacked together.
+
+## Designs, on recorded rounds
+
+I recorded 980 rounds at triple load, with each copy's value and whether the peer held it, and ran each design on them, with a link of 110 to 660 kB. Cells are means for a round. Value is the sum over the sent copies.
+A second set from `survey` 0.05 ranked the designs alike.
+
+| Design | Slots read | Entries | Sent | Value |
+|---|---|---|---|---|
+| 0.5.0 | 32,400 | 4,950 | 356 | 168 |
+| An exact choice: every copy in every round | 63,300 | 6,980 | 389 | 191 |
+| Recent copies, a sample of 2,048, and the block of 1,024 slots around each wanted copy | 10,500 | 3,010 | 350 | 179 |
+| The same, and (wanted / 100)^2 blocks in all: **built** | 17,400 | 3,790 | 349 | 186 |
+| The same with 32 slots for each wanted copy in place of the square | 17,800 | 3,920 | 350 | 185 |
+
+| In the 108 rounds whose peer lacks over 6,000 | Slots read | Value |
+|---|---|---|
+| 0.5.0 | 80,400 | 1,196 |
+| An exact choice | 70,200 | 1,227 |
+| Blocks of wanted copies only | 32,600 | 1,174 |
+| Built | 65,500 | 1,213 |
+
+**An exact choice would move only 2.6% more value through the full encounters,** because 0.5.0 already read the whole store there. Blocks alone lose 2% there, and 7% on the second set, so the square stays.
+
+Smaller blocks find less: against 176 for 1,024 slots, 512 gave 166. Runs of 64 slots in the sample gave 170 against 180 for 16. Strata by age, label or the block's state gained nothing over three by back-off alone.
+
+## The design
+
+| Part | Rule |
+|---|---|
+| Strata | Stacks in one growing array, so candidates are added between offers with no sort, and no answer is discarded |
+| Recent copies | A copy that three offers in a row found held is no longer recent. Such copies had been 34% of the entries, of which 2.5% were wanted |
+| Admission | A block adds nothing to a stratum that has stopped paying, or below the level that would fill the round |
+| State between encounters | None beyond the existing bit for recency |
+
+## Result
+
+Real nodes from a checkpoint at 72 h to 96 h, old and new concurrently under async-profiler, on a shared EPYC at a load of 30 to 40. One pair.
+
+| Triple load | Before | After |
+|---|---|---|
+| Samples in encounters | 59,200 | 47,200 |
+| Of those, selection | 9,270 | 3,920 |
+| Creating offers, answering them, and applying the answers | 15,700 | 10,500 |
+| Delivered within 24 h; by the end, % | 48.12; 59.26 | 48.17; 59.38 |
+| Airtime over the four days, minutes a day | 7.81 | 7.76 |
+
+## What failed, or was not built
+
+| Idea | Why not |
+|---|---|
+| Upper bounds of the value for each page (by reasoning) | Values mix 180 destinations, whose utilities differ a hundredfold from peer to peer, so every page has a high bound. Even the bound for each slot, by weight and destination, passes most copies |
+| Candidates kept by destination and weight (by reasoning) | Each of 3,000 changes of weight in an encounter would move an entry, and touch two more cache lines. The order of arrival, which predicts the answers best, would be lost |
+| Reusing a selection in later rounds of a link | Only 5% of the rounds are not a link's first |
+| A stratum of often-held copies stops once the peer lacks under 4% | 40% fewer entries on the recorded rounds, and the same value. But the model at full size loses 0.12 (`highlands`), 0.44 (`harvest`) and 0.21 points (`survey`) within 72 h, for 8% less airtime. At 15% it loses 0.21, 0.86 and 0.51. Those entries also move weights and find vaccines |
+
+**Wrong guess.** I expected lazy strata, filled by value, to be the gain. Rounds go down to the lightest levels, so the gain is in choosing slots by the answers, not by the value.
