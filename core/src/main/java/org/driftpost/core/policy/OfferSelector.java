@@ -179,7 +179,7 @@ final class OfferSelector implements OfferQueue.Source {
     int firstStep = (int) Math.ceil(runCount * startShare);
     int[] runs = new int[(int) Math.ceil(runCount * endShare) - firstStep];
     for (int i = 0; i < runs.length; i++) {
-      long step = firstStep + i;
+      long step = (long) firstStep + i;
       runs[i] = (int) (((round.seed() >>> Integer.SIZE) + step * stride) % runCount);
     }
     for (int i = 0; i < RUN_SLOT_COUNT; i++) {
