@@ -64,15 +64,17 @@ Smaller blocks find less: against 176 for 1,024 slots, 512 gave 166. Runs of 64 
 
 ## Result
 
-Real nodes from a checkpoint at 72 h to 96 h, old and new concurrently under async-profiler, on a shared EPYC at a load of 30 to 40. One pair.
+Real nodes from a checkpoint at 72 h to 96 h, old and new concurrently under async-profiler, on a shared EPYC at a load of 30 to 40. One pair each.
 
-| Triple load | Before | After |
-|---|---|---|
-| Samples in encounters | 59,200 | 47,200 |
-| Of those, selection | 9,270 | 3,920 |
-| Creating offers, answering them, and applying the answers | 15,700 | 10,500 |
-| Delivered within 24 h; by the end, % | 48.12; 59.26 | 48.17; 59.38 |
-| Airtime over the four days, minutes a day | 7.81 | 7.76 |
+| | Triple load: before | After | `survey` 0.05: before | After |
+|---|---|---|---|---|
+| Samples in encounters | 59,200 | 47,200 | 87,100 | 70,700 |
+| Of those, selection | 9,270 | 3,920 | 14,290 | 6,030 |
+| Creating offers, answering them, and applying the answers | 15,700 | 10,500 | 19,200 | 13,500 |
+| Delivered within 24 h; by the end, % | 48.12; 59.26 | 48.17; 59.38 | 42.82; 52.96 | 42.85; 53.03 |
+| Airtime over the four days, minutes a day | 7.81 | 7.76 | 4.21 | 4.16 |
+
+These runs did not yet interleave the sample's runs. A test then showed that a stratum can stop after six runs, and miss a cluster that the peer lacks.
 
 ## What failed, or was not built
 

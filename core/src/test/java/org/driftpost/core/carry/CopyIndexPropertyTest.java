@@ -72,7 +72,7 @@ class CopyIndexPropertyTest {
         .startsWith(2999, 2998)
         .endsWith(2488, 70, 5);
     for (int round = 1; round < 30; round++) {
-      index.pollRecent(4096, 100 * round);
+      index.pollRecent(4096, 100L * round);
     }
     assertThat(index.pollRecent(4096, 0).toArray()).containsExactly(70, 5);
     index.resetStayAttributes();
