@@ -61,6 +61,11 @@ public final class OfferQueue {
   /** Flooding gets one byte for this many others: a fifth of the link. */
   private static final int FLOOD_DIVISOR = 4;
 
+  private static final int BACKOFF_BITS = 2;
+  private static final int MANTISSA_BITS = 23;
+  private static final int EXPONENT_COUNT = 256;
+  private static final byte[] STRATA = createStrata();
+
   private final Selection selection;
   private final Source source;
   private final float price;
@@ -82,8 +87,13 @@ public final class OfferQueue {
 
   private final float[] payingScores = new float[STRATUM_COUNT];
 
-  /** By stratum, 1 if {@link #addCandidates} keeps its copies, and otherwise 0. */
-  private final byte[] admittedBits = new byte[STRATUM_COUNT];
+  /**
+   * By a value's biased exponent and then the back-off, the stratum to which {@link #addCandidates}
+   * adds a copy, or {@link #NONE}.
+   */
+  private final byte[] admittedStrata = STRATA.clone();
+
+  private final boolean[] admitted = new boolean[STRATUM_COUNT];
 
   /** Bit n is set if level n has a wanted copy. */
   private int wantedLevelBits;
@@ -103,7 +113,7 @@ public final class OfferQueue {
     this.source = source;
     this.price = price;
     this.floodAllowanceBytes = floodAllowanceBytes;
-    Arrays.fill(admittedBits, (byte) 1);
+    Arrays.fill(admitted, true);
     for (int stratum = 0; stratum < STRATUM_COUNT; stratum++) {
       updateScore(stratum);
     }
@@ -248,15 +258,15 @@ public final class OfferQueue {
 
   /**
    * Makes {@link #addCandidates} drop what the round will not offer: the strata that no longer pay,
-   * and the levels below {@code maxCandidateCount} candidates, or below those of which the peer is
-   * expected to lack {@code maxWantedCount}. Returns the least value that remains.
+   * and the levels from that which completes {@code maxCandidateCount} candidates, or {@code
+   * maxWantedCount} that the peer is expected to lack.
    */
-  float restrictAdmission(int maxCandidateCount, int maxWantedCount) {
+  void restrictAdmission(int maxCandidateCount, int maxWantedCount) {
     int candidateCount = 0;
     float wantedCount = 0;
-    int lastLevel = FLOOD_LEVEL;
-    for (int level = FLOOD_LEVEL + 1; level < LEVEL_COUNT; level++) {
-      for (int stratum = level * CLASS_COUNT; stratum < (level + 1) * CLASS_COUNT; stratum++) {
+    boolean changed = false;
+    for (int start = CLASS_COUNT; start < STRATUM_COUNT; start += CLASS_COUNT) {
+      for (int stratum = start; stratum < start + CLASS_COUNT; stratum++) {
         if (payingScores[stratum] > 0 && candidateCounts[stratum] > 0) {
           candidateCount += candidateCounts[stratum];
           wantedCount += candidateCounts[stratum] * estimateLackedShare(stratum);
@@ -264,40 +274,49 @@ public final class OfferQueue {
         wantedCount += wantedCounts[stratum];
       }
       boolean reachable = candidateCount < maxCandidateCount && wantedCount < maxWantedCount;
-      for (int stratum = level * CLASS_COUNT; stratum < (level + 1) * CLASS_COUNT; stratum++) {
-        boolean admitted = reachable && payingScores[stratum] > 0;
-        admittedBits[stratum] = (byte) (admitted ? 1 : 0);
-        lastLevel = admitted ? level : lastLevel;
+      for (int stratum = start; stratum < start + CLASS_COUNT; stratum++) {
+        boolean wasAdmitted = admitted[stratum];
+        admitted[stratum] = reachable && payingScores[stratum] > 0;
+        changed |= admitted[stratum] != wasAdmitted;
       }
     }
-    return lastLevel == LEVEL_COUNT - 1 ? 0 : getValue(lastLevel);
+    for (int i = 0; changed && i < STRATA.length; i++) {
+      admittedStrata[i] = STRATA[i] != NONE && admitted[STRATA[i]] ? STRATA[i] : NONE;
+    }
+  }
+
+  /** The exponent 0 is that of a rejected copy's value. */
+  private static byte[] createStrata() {
+    byte[] strata = new byte[EXPONENT_COUNT << BACKOFF_BITS];
+    for (int i = 0; i < strata.length; i++) {
+      float value = Float.intBitsToFloat((i >> BACKOFF_BITS) << MANTISSA_BITS);
+      strata[i] = (byte) (value == 0 ? NONE : getStratum(getLevel(value), i % (1 << BACKOFF_BITS)));
+    }
+    return strata;
   }
 
   void addCandidate(CopyIndex index, int slot, int level) {
-    reserveCandidates(1);
-    pushCandidate(index, slot, getStratum(index.getAttributes(slot), level));
+    int key = Selection.createKey(slot, getStratum(level, index.getBackoff(slot)));
+    pushCandidates(index, new int[] {key}, 1);
   }
 
   /**
    * Adds those of the first {@code count} slots whose value is positive and admitted. The last is
-   * offered first. It overwrites both arrays.
+   * offered first. It overwrites {@code slots}.
    */
   void addCandidates(
       CopyIndex index, int[] slots, long[] attributes, int count, OfferValuation values) {
     int acceptedCount = 0;
+    byte[] strata = admittedStrata;
     for (int i = 0; i < count; i++) {
-      float value = values.computeRank(attributes[i]);
-      int stratum = getStratum(attributes[i], getLevel(value));
-      slots[acceptedCount] = slots[i];
-      attributes[acceptedCount] = stratum;
+      long word = attributes[i];
+      int exponent = Float.floatToRawIntBits(values.computeRank(word)) >>> MANTISSA_BITS;
+      int stratum = strata[(exponent << BACKOFF_BITS) + Attributes.getBackoff(word)];
+      slots[acceptedCount] = Selection.createKey(slots[i], stratum);
       // A branch would be mispredicted for every third copy.
-      int positiveBit = -Float.floatToRawIntBits(value) >>> (Integer.SIZE - 1);
-      acceptedCount += admittedBits[stratum] & positiveBit;
+      acceptedCount += ~stratum >>> (Integer.SIZE - 1);
     }
-    reserveCandidates(acceptedCount);
-    for (int i = 0; i < acceptedCount; i++) {
-      pushCandidate(index, slots[i], (int) attributes[i]);
-    }
+    pushCandidates(index, slots, acceptedCount);
   }
 
   void reserveCandidates(int count) {
@@ -307,12 +326,19 @@ public final class OfferQueue {
     }
   }
 
-  private void pushCandidate(CopyIndex index, int slot, int stratum) {
-    int position = selection.append(index, slot, stratum);
-    nextPositions[position] = candidateTops[stratum];
-    candidateTops[stratum] = position;
-    candidateCounts[stratum]++;
-    endStratum = Math.max(endStratum, stratum + 1);
+  private void pushCandidates(CopyIndex index, int[] keys, int count) {
+    reserveCandidates(count);
+    int start = selection.getSize();
+    selection.append(index, keys, count);
+    int lastStratum = 0;
+    for (int position = start; position < start + count; position++) {
+      int stratum = selection.getRank(position);
+      nextPositions[position] = candidateTops[stratum];
+      candidateTops[stratum] = position;
+      candidateCounts[stratum]++;
+      lastStratum = Math.max(lastStratum, stratum);
+    }
+    endStratum = Math.max(endStratum, lastStratum + 1);
   }
 
   static int getLevel(float value) {
@@ -325,7 +351,7 @@ public final class OfferQueue {
     return (float) (1 << (FIRST_LEVEL_EXPONENT + 1)) / (1L << level);
   }
 
-  private static int getStratum(long attributes, int level) {
-    return level * CLASS_COUNT + (Attributes.getBackoff(attributes) + 1) / 2;
+  private static int getStratum(int level, int backoff) {
+    return level * CLASS_COUNT + (backoff + 1) / 2;
   }
 }

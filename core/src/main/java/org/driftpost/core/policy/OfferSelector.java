@@ -1,7 +1,6 @@
 package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
-import org.driftpost.core.carry.Attributes;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 
@@ -73,15 +72,9 @@ final class OfferSelector implements OfferQueue.Source {
   private int batchCount;
   private Label batchLabel = Label.LOCAL;
 
-  /** Many copies are too light for {@link #minValue}, and one comparison skips them. */
-  private int[] minWeightCodes;
-
-  private float minValue;
-
   OfferSelector(WeightedForwarding round) {
     this.round = round;
     values = new OfferValuation(round);
-    minWeightCodes = values.getMinWeightCodes(0);
     for (Label label : round.disclosure().labels()) {
       sizes[label.ordinal()] = round.copies().getCopies(label).getSize();
     }
@@ -230,15 +223,12 @@ final class OfferSelector implements OfferQueue.Source {
       nextBlock = (nextBlock + 1) % credits.length;
     }
     int maxWantedCount = (int) (round.getPayloadBudgetBytes() / SHORT_COPY_BYTES) + 1;
+    queue.reserveCandidates(Math.min(MAX_QUEUED_COUNT, dueBlocks.size() * BLOCK_SLOT_COUNT / 2));
     // The blocks of wanted copies are added last, so that they lead their strata.
     for (int i = dueBlocks.size() - 1;
         i >= 0 && queue.getSelection().getSize() < MAX_CANDIDATE_COUNT;
         i--) {
-      float admittedValue = queue.restrictAdmission(MAX_QUEUED_COUNT, maxWantedCount);
-      if (admittedValue != minValue) {
-        minValue = admittedValue;
-        minWeightCodes = values.getMinWeightCodes(minValue);
-      }
+      queue.restrictAdmission(MAX_QUEUED_COUNT, maxWantedCount);
       addBlock(queue, dueBlocks.buffer[i]);
     }
     dueBlocks.clear();
@@ -275,15 +265,7 @@ final class OfferSelector implements OfferQueue.Source {
     for (int i = 0; i < count; i++) {
       attributes[i] = index.getAttributes(slots[i]);
     }
-    int heavyCount = 0;
-    for (int i = 0; i < count; i++) {
-      long word = attributes[i];
-      slots[heavyCount] = slots[i];
-      attributes[heavyCount] = word;
-      int margin = minWeightCodes[Attributes.getZone(word)] - Attributes.getWeightCode(word);
-      heavyCount += margin >>> (Integer.SIZE - 1);
-    }
-    queue.addCandidates(index, slots, attributes, heavyCount, values);
+    queue.addCandidates(index, slots, attributes, count, values);
     batchCount = 0;
   }
 

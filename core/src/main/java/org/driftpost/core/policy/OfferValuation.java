@@ -3,7 +3,6 @@ package org.driftpost.core.policy;
 import org.driftpost.core.carry.Attributes;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
-import org.driftpost.core.carry.Weight;
 import org.driftpost.core.envelope.Envelope;
 
 /** What each copy is worth to the peer of one round, and whether that exceeds the link's price. */
@@ -66,19 +65,6 @@ final class OfferValuation {
           (utilities.getUtility(zone) + relayUtility) * own.getGiverFactor(zone);
       holderFactors[2 * zone + 1] = utilities.getUtility(zone) * own.getGiverFactor(zone);
     }
-  }
-
-  /**
-   * Returns, by destination, a weight code that every copy with a rank of {@code minValue} exceeds.
-   */
-  int[] getMinWeightCodes(float minValue) {
-    int[] codes = new int[valuation.getZoneCount()];
-    for (int zone = 0; zone < codes.length; zone++) {
-      float maxUtility = holderFactors[2 * zone];
-      float value = Math.max(minValue, getPrice(zone));
-      codes[zone] = Weight.encode(valuation.findMinWeight(zone, value / maxUtility)) - 1;
-    }
-    return codes;
   }
 
   float getMinPrice() {

@@ -40,15 +40,18 @@ public final class Selection {
     }
   }
 
-  /** Adds a copy for which {@link #reserve} has made space, and returns its position. */
-  int append(CopyIndex index, int slot, int rank) {
-    keys[size] = createKey(index == indexes[0], slot, rank);
-    addresses[size] = index.getAddress(slot);
-    return size++;
+  /** Adds {@code count} results of {@link #createKey}, for which {@link #reserve} has made space. */
+  void append(CopyIndex index, int[] addedKeys, int count) {
+    int labelBit = index == indexes[0] ? 0 : PRIVATE_BIT;
+    for (int i = 0; i < count; i++) {
+      keys[size + i] = addedKeys[i] | labelBit;
+      addresses[size + i] = index.getAddress(addedKeys[i] & (PRIVATE_BIT - 1));
+    }
+    size += count;
   }
 
-  private static int createKey(boolean local, int slot, int rank) {
-    return rank << RANK_SHIFT | (local ? 0 : PRIVATE_BIT) | slot;
+  static int createKey(int slot, int rank) {
+    return rank << RANK_SHIFT | slot;
   }
 
   public int getSize() {
@@ -151,7 +154,7 @@ public final class Selection {
     /** Rank 0 comes first. */
     void addAtRank(CopyIndex index, int slot, int rank) {
       countsByRank[rank]++;
-      keys.add(createKey(index == localIndex, slot, rank));
+      keys.add(createKey(slot, rank) | (index == localIndex ? 0 : PRIVATE_BIT));
     }
 
     /** Returns the first {@code maxCount} copies in the order of their ranks. */
