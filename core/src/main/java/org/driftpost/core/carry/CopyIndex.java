@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,6 @@ public final class CopyIndex {
   private static final int LOCATION_MASK = (1 << LOCATION_BITS) - 1;
 
   private static final int MAX_SHARED_PREFIX_COUNT = 4;
-  private static final int LOGGED_REMOVAL_COUNT = 256;
 
   /** Above what a relay's stream gives a copy, so few copies of a large store are this heavy. */
   private static final int HEAVY_WEIGHT_CODE = Weight.encode(0.6f);
@@ -83,10 +83,8 @@ public final class CopyIndex {
 
   private final Set<Long> urgentAddresses = new LinkedHashSet<>();
 
-  /** A ring of the slots that the latest removals have freed. */
-  private final int[] removedSlots = new int[LOGGED_REMOVAL_COUNT];
+  private final RemovalLog removals = new RemovalLog();
 
-  private int removalCount;
   private int size;
   private long urgentBytes;
 
@@ -96,6 +94,7 @@ public final class CopyIndex {
 
   private long cacheBytes;
   private long countedBytes;
+  private long authoredBytes;
 
   CopyIndex(long tableSeed, boolean holdsVaccines) {
     this.tableSeed = tableSeed;
@@ -118,6 +117,11 @@ public final class CopyIndex {
   /** Returns what the counted copies that others wrote take of the durable store. */
   public long getCountedBytes() {
     return countedBytes;
+  }
+
+  /** Returns the size of the records of the copies that this node wrote. */
+  public long getAuthoredBytes() {
+    return authoredBytes;
   }
 
   /** Returns the length of the {@link #URGENT} copies. */
@@ -315,6 +319,15 @@ public final class CopyIndex {
     prefetchedSum += (int) entries.getAttributes(slot);
   }
 
+  /** As {@link #prefetchAttributes(int)} for each of {@code slots} that is not {@link #ABSENT}. */
+  public void prefetchAttributes(int[] slots) {
+    long sum = 0;
+    for (int i = 0; i < slots.length && size > 0; i++) {
+      sum += entries.getAttributes(slots[i] & ~slots[i] >> (Integer.SIZE - 1));
+    }
+    prefetchedSum += (int) sum;
+  }
+
   /** As {@link #prefetchAttributes}, for the length and the location of a slot that may be free. */
   public void prefetchPayload(int slot) {
     prefetchedSum += slot < size ? entries.getPayload(slot) : 0;
@@ -407,7 +420,7 @@ public final class CopyIndex {
 
   /** Returns the number of removals, modulo 2^32. */
   int getRemovalCount() {
-    return removalCount;
+    return removals.getCount();
   }
 
   /**
@@ -415,22 +428,7 @@ public final class CopyIndex {
    * {@code oldRemovalCount}, or null if that was too many removals ago.
    */
   @Nullable IntArrayList listChangedSlots(int oldSize, int oldRemovalCount) {
-    int removedCount = removalCount - oldRemovalCount;
-    if (removedCount < 0 || removedCount > LOGGED_REMOVAL_COUNT) {
-      return null;
-    }
-    int minSize = Math.max(0, oldSize - removedCount);
-    IntArrayList slots = new IntArrayList(removedCount + size - minSize);
-    for (int i = 0; i < removedCount; i++) {
-      int slot = removedSlots[(oldRemovalCount + i) & (LOGGED_REMOVAL_COUNT - 1)];
-      if (slot < minSize) {
-        slots.add(slot);
-      }
-    }
-    for (int slot = minSize; slot < size; slot++) {
-      slots.add(slot);
-    }
-    return slots;
+    return removals.listChangedSlots(oldSize, oldRemovalCount, size);
   }
 
   int getFlags(int slot) {
@@ -506,7 +504,7 @@ public final class CopyIndex {
   }
 
   void remove(int slot) {
-    removedSlots[removalCount++ & (LOGGED_REMOVAL_COUNT - 1)] = slot;
+    removals.add(slot);
     chargeBytes(slot, -1);
     int last = --size;
     if (table != null) {
@@ -524,10 +522,11 @@ public final class CopyIndex {
   }
 
   void clear() {
-    removalCount += LOGGED_REMOVAL_COUNT + 1;
+    removals.invalidate();
     size = 0;
     cacheBytes = 0;
     countedBytes = 0;
+    authoredBytes = 0;
     urgentBytes = 0;
     urgentAddresses.clear();
     releaseTable();
@@ -559,12 +558,15 @@ public final class CopyIndex {
       cacheBytes += (long) sign * getChargedBytes(slot);
     } else if (!hasFlag(slot, AUTHORED)) {
       countedBytes += (long) sign * getChargedBytes(slot);
+    } else {
+      authoredBytes += (long) sign * RecordStore.getRecordBytes(getLength(slot));
     }
   }
 
   private void resize(int slotCount) {
     entries.resize(slotCount);
     int capacity = entries.getCapacity();
+    removals.resize(capacity);
     // The bits grow by copying, so they take larger steps than the pages.
     int bitCount = recentSlots.words.length * Long.SIZE;
     if (bitCount < capacity || bitCount > capacity + capacity / 2) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +78,23 @@ class CopyIndexPropertyTest {
     assertThat(index.pollRecent(4096, 0).toArray()).containsExactly(70, 5);
     index.resetStayAttributes();
     assertThat(index.pollRecent(4096, 0).toArray()).endsWith(71, 70, 5);
+  }
+
+  @Test
+  void authoredBytesFollowTheOwnCountedCopies() {
+    CopyIndex index = new CopyIndex(1, /* holdsVaccines= */ false);
+    int authored = CopyIndex.COUNTED | CopyIndex.AUTHORED;
+    int[] flags = {authored, 0, authored, CopyIndex.COUNTED, authored};
+    for (int slot = 0; slot < flags.length; slot++) {
+      index.add(slot, slot, /* sizeClass= */ slot, 0, Envelope.FIRST_HOUR, flags[slot]);
+    }
+    index.remove(2);
+    assertThat(index.getAuthoredBytes())
+        .isEqualTo(
+            RecordStore.getRecordBytes(Envelope.getSizeClassBytes(0))
+                + RecordStore.getRecordBytes(Envelope.getSizeClassBytes(4)));
+    index.clear();
+    assertThat(index.getAuthoredBytes()).isZero();
   }
 
   private static Entry addEntry(CopyIndex index, long address, SplittableRandom random) {

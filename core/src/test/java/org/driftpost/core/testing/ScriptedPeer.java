@@ -22,6 +22,7 @@ import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Request;
+import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.encounter.wire.Salt;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
@@ -75,6 +76,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private final List<byte[]> probedEnvelopes = new ArrayList<>();
   private final List<Long> queriedAddresses = new ArrayList<>();
   private Offer.Encoded sentOffer = new Offer(new int[0], new byte[0]).encode();
+  private Revision revision = Revision.BASE;
   private boolean answering = true;
   private int answerCode = Offer.WANTED;
   private boolean accepting;
@@ -113,6 +115,12 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
                     .put((byte) CopyIndex.NO_HINT)
                     .put(envelope)
                     .array()));
+    return this;
+  }
+
+  /** States {@code newRevision} in the claim, and queries by it. This peer skips compact offers. */
+  public ScriptedPeer setRevision(Revision newRevision) {
+    revision = newRevision;
     return this;
   }
 
@@ -186,7 +194,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   public boolean isQueried(byte[] envelope) {
     long hash = new AddressPrf(nodeSalt).apply(Envelope.getAddress(envelope, 0));
     return IntArrayList.from(queries.get(0).values())
-        .contains(Page.getValue(hash, Query.VALUE_BITS));
+        .contains(Query.computeValue(hash, queries.get(0).revision()));
   }
 
   /** Returns the value by which the node's offers name {@code address}. */
@@ -272,6 +280,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         new LinkProof(keyring, nowSeconds, network.getZone(site), handshakeHash, initiator);
     ByteBuffer claim = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     Claim.RESIDENT.encode(claim);
+    claim.put(1, revision.encode(claim.get(1)));
     AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, 0));
     if (!probedEnvelopes.isEmpty()) {
       long[] addresses =
@@ -284,11 +293,13 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     }
     int[] values =
         queriedAddresses.stream()
-            .mapToInt(address -> Page.getValue(salt.apply(address), Query.VALUE_BITS))
+            .mapToInt(address -> Query.computeValue(salt.apply(address), revision))
             .toArray();
     records.addFirst(
         new Query(
-                values.length == 0 ? Query.Announcement.BUDGETED : Query.Announcement.NONE, values)
+                values.length == 0 ? Query.Announcement.BUDGETED : Query.Announcement.NONE,
+                values,
+                revision)
             .encode());
     records.addFirst(announcement.encode());
     records.addFirst(claim.array());
@@ -331,6 +342,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         }
       }
       case RecordKind.QUERY -> queries.add(Query.decode(body));
+      case RecordKind.EXTENDED_QUERY -> queries.add(Query.decode(body, Revision.EXTENDED));
       case RecordKind.REPLY -> replies.add(RecordKind.readBytes(body, body.remaining()));
       case RecordKind.OFFER -> {
         Offer offer = Offer.decode(body);
