@@ -58,6 +58,7 @@ Smaller blocks find less: against 176 for 1,024 slots, 512 gave 166. Runs of 64 
 | Part | Rule |
 |---|---|
 | Strata | Stacks in one growing array, so candidates are added between offers with no sort, and no answer is discarded |
+| Valuation | Every examined slot is valuated, and a table gives its stratum. A filter by weight passed so many that it saved nothing (1,105 samples with it, 1,066 without, and the same results) |
 | Recent copies | A copy that three offers in a row found held is no longer recent. Such copies had been 34% of the entries, of which 2.5% were wanted |
 | Admission | A block adds nothing to a stratum that has stopped paying, or below the level that would fill the round |
 | State between encounters | None beyond the existing bit for recency |

@@ -40,7 +40,9 @@ public final class Selection {
     }
   }
 
-  /** Adds {@code count} results of {@link #createKey}, for which {@link #reserve} has made space. */
+  /**
+   * Adds {@code count} results of {@link #createKey}, for which {@link #reserve} has made space.
+   */
   void append(CopyIndex index, int[] addedKeys, int count) {
     int labelBit = index == indexes[0] ? 0 : PRIVATE_BIT;
     for (int i = 0; i < count; i++) {

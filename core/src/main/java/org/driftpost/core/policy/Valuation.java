@@ -213,17 +213,6 @@ final class Valuation {
     return destinations[destination];
   }
 
-  /** Returns a weight at or below which no copy has {@code value}, at any time or hint. */
-  float findMinWeight(int destination, float value) {
-    float maxAgeFactor =
-        isLocal(destination) ? LOCAL_AGE_FACTORS[0] : TRANSIT_AGE_FACTORS[MAX_LIFETIME_HOURS];
-    float rarityRatio =
-        value / (destinations[destination].factor * maxAgeFactor * UNDEPOSITED_FACTOR);
-    // Outside this range the bit arithmetic of raise would overflow.
-    float ratio = Math.max(0x1p-40f, Math.min(0x1p40f, rarityRatio));
-    return PIVOT_WEIGHT * Weight.raise(ratio, 1 / getExponent(destination));
-  }
-
   private float getExponent(int destination) {
     return isLocal(destination) ? LOCAL_EXPONENT : TRANSIT_EXPONENT;
   }

@@ -42,7 +42,7 @@ class LargeStoreTest {
 
   /** A sample of 2,048 slots has about 100 of the lacked copies, and the others are beside them. */
   @Test
-  void peerGetsAllCopiesThatArrivedWithASampledOne() {
+  void peerGetsTheCopiesThatArrivedWithASampledOne() {
     TestDevice resident = network.addDevice(Role.PHONE, 0, 40_000_000, NodeListener.NONE);
     depositCopies(10_000, 0.5f, carrier, resident);
     List<Long> addresses = depositCopies(1000, 0.5f);
@@ -51,7 +51,8 @@ class LargeStoreTest {
 
     network.meet(carrier, resident);
 
-    assertThat(resident.getCounts().keySet()).containsAll(addresses);
+    // A few entries of the compact offers match a held copy by chance.
+    assertThat(addresses).filteredOn(resident.getCounts()::containsKey).hasSizeGreaterThan(980);
   }
 
   /** Most blocks have none of the heavier copies in the sample, or no wanted one. */

@@ -2,22 +2,26 @@ package org.driftpost.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.TestStores;
 import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.routing.RouteTable;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OfferQueueTest {
@@ -74,15 +78,45 @@ class OfferQueueTest {
     }
   }
 
-  @Test
-  void admissionEndsAtThePriceOrAboveTheLevelThatFillsTheRound() {
+  /** The queue has 1,000 candidates of the value 1 and 1,000 of 0.25, half of them lacked. */
+  @ParameterizedTest
+  @CsvSource({"3000, 3000, 0.03125", "1500, 3000, 0.5", "3000, 400, 2"})
+  void admissionEndsAtThePriceOrAboveTheLevelThatFillsTheRound(
+      int maxCandidateCount, int maxWantedCount, float minValue) {
     OfferQueue queue = new OfferQueue(copies, OfferQueue.Source.NONE, 0.01f, 0);
+    OfferValuation values = createValuation();
     for (int slot = 0; slot < COPY_COUNT; slot++) {
       queue.addCandidate(index, slot, OfferQueue.getLevel(slot < 1000 ? 1 : 0.25f));
+      index.setWeight(slot, Math.scalb(15f, -slot % 20));
     }
+    int[] slots = IntStream.range(0, COPY_COUNT).toArray();
+    long[] attributes = IntStream.of(slots).mapToLong(index::getAttributes).toArray();
+    int[] expectedSlots =
+        IntStream.of(slots).filter(i -> values.computeRank(attributes[i]) >= minValue).toArray();
 
-    assertThat(queue.restrictAdmission(3000, 3000)).isEqualTo(0.03125f);
-    assertThat(queue.restrictAdmission(1500, 3000)).isEqualTo(0.5f);
-    assertThat(queue.restrictAdmission(3000, 400)).isEqualTo(2);
+    queue.restrictAdmission(maxCandidateCount, maxWantedCount);
+    queue.addCandidates(index, slots, attributes, COPY_COUNT, values);
+
+    Selection selection = queue.getSelection();
+    assertThat(IntStream.range(COPY_COUNT, selection.getSize()).map(selection::findSlot).toArray())
+        .isNotEmpty()
+        .isEqualTo(expectedSlots);
+  }
+
+  private OfferValuation createValuation() {
+    RouteTable routes = RouteTable.getShared(network.file.getZoneMap());
+    Valuation valuation = new Valuation(routes, network.getZone(0), copies.getNowHour());
+    return new OfferValuation(
+        new WeightedForwarding(
+            copies,
+            Disclosure.UNRESTRICTED,
+            valuation,
+            new Utilities(valuation, Claim.RESIDENT),
+            new LinkBudget(network.file, TestLink.WIFI, 0),
+            Claim.RESIDENT,
+            Claim.RESIDENT,
+            new LongHashSet(),
+            /* linkClasses= */ true,
+            /* seed= */ 0));
   }
 }

@@ -74,19 +74,6 @@ class TripValueTest {
     assertThat(routes.getCosts(village)[town]).isGreaterThan(routes.getCosts(town)[village]);
   }
 
-  /** The offer selection skips every copy at or below this weight without computing its value. */
-  @Test
-  void noCopyAtTheMinimumWeightExceedsTheValue() {
-    for (int zone = 0; zone < valuation.getZoneCount(); zone++) {
-      for (float value = 1e-6f; value < 100; value *= 3) {
-        float weight = valuation.findMinWeight(zone, value);
-        for (int hours = 0; hours < 100; hours++) {
-          assertThat(valuation.computeValue(zone, weight, hours)).isLessThan(value);
-        }
-      }
-    }
-  }
-
   private Utilities computeUtilities(int farSite) {
     List<Heading> headings = List.of(new Heading(network.getZone(farSite), 1));
     return new Utilities(valuation, new Claim(Claim.Kind.PHONE, true, headings, 0, 0, 0));
