@@ -1,6 +1,7 @@
 package org.driftpost.replay.distributed;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.*;
@@ -18,12 +19,13 @@ public final class PlannerModel {
   static final int DAY_SECONDS = 86_400, DAY_COUNT = 7, MAX_TASK_COUNT = 1 << 25, NONE = -1;
   static final byte ENCOUNTER = 0, JOIN = 1, RESTART = 2, SAVE = 3, MOVE = 4;
   static final Map<String, Double> DEFAULTS = Map.of("workers", 12., "threads", 8., "seed", 1., "sigma", 0.08,
-      "latency_ms", 150., "checkpoints", 1., "backlog", 0.35, "encounter_ms", 5.9, "district_sigma", 0.2);
+      "latency_ms", 150., "checkpoints", 1., "backlog", 0.35, "encounter_ms", 15., "district_sigma", 0.2, "move_ms", 200.);
 
   static Scenario scenario;
   static RunSettings settings;
   static int nodeCount;
   static final IntArrayList times = new IntArrayList(), firstNodes = new IntArrayList(), secondNodes = new IntArrayList();
+  static final byte[] pairFactors = new byte[MAX_TASK_COUNT];
   static final int[] dayStarts = new int[DAY_COUNT + 1];
 
   // By task. A task has two sides; the second is NONE for a task of one node.
@@ -67,16 +69,23 @@ public final class PlannerModel {
   LongHeap[] readyTasks;
   int[] freeThreads, plan;
   double[] speeds, districtFactors;
-  long[][] unreportedCosts, unreportedNanos, unreportedOtherNanos, dayMicros;
+  long[][] unreportedCosts, unreportedNanos, dayMicros;
+  final long[] linkFreeMicros = new long[Byte.MAX_VALUE];
   long nowMicros, finishedCost, sentCost, moveCount, remoteCount;
 
   public static void main(String[] arguments) throws Exception {
     scenario = Scenario.load(Path.of(arguments[0]));
     settings = RunSettings.create(scenario, ScenarioNetwork.create(scenario, Design.ZONED, Map.of()), 1);
     nodeCount = scenario.getNodeCount();
+    LongIntHashMap pairSeconds = new LongIntHashMap();
     try (EncounterSlicer slices = ScenarioEvents.openEncounters(scenario, settings)) {
       for (Event.EncounterSlice slice; (slice = slices.read()) != null; ) {
         if (slice.link() == LinkType.RADIO) {
+          long pair = (long) Math.min(slice.node(), slice.peer()) * nodeCount + Math.max(slice.node(), slice.peer());
+          int gapSeconds = slice.timeSeconds() - pairSeconds.getOrDefault(pair, -DAY_SECONDS);
+          pairSeconds.put(pair, slice.timeSeconds());
+          // In proportion to the CPU time of real encounters, by the time since the two last met.
+          pairFactors[times.size()] = (byte) (gapSeconds < 3600 ? 29 : gapSeconds < 6 * 3600 ? 39 : gapSeconds < DAY_SECONDS ? 82 : 95);
           times.add(slice.timeSeconds());
           firstNodes.add(slice.node());
           secondNodes.add(slice.peer());
@@ -100,7 +109,6 @@ public final class PlannerModel {
     freeThreads = IntStream.range(0, workerCount).map(worker -> threadCount).toArray();
     unreportedCosts = new long[workerCount][nodeCount];
     unreportedNanos = new long[workerCount][nodeCount];
-    unreportedOtherNanos = new long[workerCount][nodeCount];
     dayMicros = new long[workerCount][DAY_COUNT];
     Arrays.fill(lastTasks, NONE);
     Method addEncounter = Placement.class.getDeclaredMethod("addEncounter", Event.EncounterSlice.class);
@@ -131,7 +139,7 @@ public final class PlannerModel {
     return new Event.EncounterSlice(event, times.get(event), 0, firstNodes.get(event), secondNodes.get(event), LinkType.RADIO, null, false, false);
   }
 
-  /** A side's cost grows over the first days, with the strangers that the phone met lately, and with its idle time. */
+  /** A side's cost grows over the first days, and with the strangers that the phone met lately. */
   double computeSideCost(int node, int peer, int seconds) {
     if (scenario.isStationary(node)) return 0.7;
     int idleSeconds = seconds - lastSeconds[node];
@@ -140,7 +148,7 @@ public final class PlannerModel {
     lastSeconds[node] = seconds;
     storeSizes[node] = (float) ((0.12 + Math.min(1, seconds / 300_000.)) * (1 + Math.log(1 + strangers[node] / 10) / Math.log(2) / 2)
         * districtFactors[scenario.getNode(node).area()]);
-    return storeSizes[node] * (0.7 + Math.min(1, idleSeconds / 7200.));
+    return storeSizes[node];
   }
 
   void addDay(int day, int[] previousPlan) {
@@ -158,7 +166,7 @@ public final class PlannerModel {
     for (int event = dayStarts[day]; event < dayStarts[day + 1]; event++) {
       boolean swaps = scenario.isStationary(firstNodes.get(event));
       int seconds = times.get(event), node = (swaps ? secondNodes : firstNodes).get(event), peer = (swaps ? firstNodes : secondNodes).get(event);
-      double cost = sideMicros * (computeSideCost(node, peer, seconds) + computeSideCost(peer, node, seconds));
+      double cost = sideMicros * pairFactors[event] / 100 * (computeSideCost(node, peer, seconds) + computeSideCost(peer, node, seconds));
       boolean isVisit = scenario.isStationary(peer);
       if (isVisit) {
         if (seconds - batchSeconds[peer] >= 240 || batchVisits.computeIfAbsent(peer, key -> new IntArrayList()).size() == 16) {
@@ -251,7 +259,7 @@ public final class PlannerModel {
       dayMicros[worker][days[task]] += duration;
       // As TaskProfiler: a visitor is charged for both sides of a local visit.
       boolean isShared = !isRemote(task) && nodes[1][task] != NONE && !scenario.isStationary(nodes[1][task]);
-      long[] nanos = (kinds[task] == ENCOUNTER ? unreportedNanos : unreportedOtherNanos)[worker];
+      long[] nanos = unreportedNanos[worker];
       nanos[nodes[side][task]] += duration * (isShared ? 500 : 1000);
       if (isShared) nanos[nodes[1][task]] += duration * 500;
       completions.add((nowMicros + duration) << 27 | (long) side << 25 | task);
@@ -269,7 +277,13 @@ public final class PlannerModel {
       if (side == 2 || !isRemote(task)) {
         finishTask(task);
       } else if (--runningCounts[task] == 0) {
-        completions.add((nowMicros + latencyMicros) << 27 | 2L << 25 | task);
+        long endMicros = nowMicros + latencyMicros;
+        if (kinds[task] == MOVE) {
+          // A worker sends its snapshots one after the other, in a time that follows their size.
+          int source = workers[0][task];
+          endMicros = linkFreeMicros[source] = Math.max(nowMicros, linkFreeMicros[source]) + (long) (options.get("move_ms") * micros[task] / 60);
+        }
+        completions.add(endMicros << 27 | 2L << 25 | task);
       }
       for (int worker = 0; worker < workerCount; worker++) startTasks(worker);
     }
@@ -292,17 +306,15 @@ public final class PlannerModel {
       List<Messages.NodeLoad> nodeLoads = new ArrayList<>();
       long busyNanos = 0;
       for (int node = 0; node < nodeCount; node++) {
-        long nanos = unreportedNanos[worker][node] + unreportedOtherNanos[worker][node];
+        long nanos = unreportedNanos[worker][node];
         busyNanos += nanos;
         if (plan[node] == worker || unreportedCosts[worker][node] > 0) {
-          nodeLoads.add(new Messages.NodeLoad(node, unreportedCosts[worker][node], options.containsKey("pure") ? unreportedNanos[worker][node] : nanos, 0));
+          nodeLoads.add(new Messages.NodeLoad(node, unreportedCosts[worker][node], nanos, 0));
         }
       }
-      if (options.containsKey("pure")) busyNanos = Arrays.stream(unreportedNanos[worker]).sum();
       loads.update(new Messages.LoadReport(busyNanos, nodeLoads));
       Arrays.fill(unreportedCosts[worker], 0);
       Arrays.fill(unreportedNanos[worker], 0);
-      Arrays.fill(unreportedOtherNanos[worker], 0);
     }
   }
 }

@@ -8,7 +8,6 @@ import org.driftpost.core.carry.Label;
 import org.driftpost.core.encounter.CopyReceiver;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.node.LoadedNode;
-import org.driftpost.core.policy.GatewayCustody;
 
 /** Fills a node's cache directly, since encounters would take hours. */
 final class CopyInjector {
@@ -43,16 +42,6 @@ final class CopyInjector {
     }
     if (++copyCount % COPIES_PER_FLUSH == 0) {
       loaded.copies.flush();
-    }
-  }
-
-  /** Ends a gateway's custody of the copy, as if the gateway of {@code exitZone} had it. */
-  void acknowledgeCopy(byte[] envelope, int exitZone) {
-    CopyIndex index = loaded.copies.getCopies(Label.LOCAL);
-    int slot = index.find(Envelope.getAddress(envelope, 0));
-    GatewayCustody custody = loaded.parts.policy().getGatewayCustody();
-    if (custody != null && custody.needsCustody(index.getZone(slot))) {
-      custody.handleAcknowledgment(index, slot, exitZone);
     }
   }
 

@@ -33,6 +33,9 @@ enum EventCost {
   /** Sending a megabyte of a snapshot takes about 10 ms. */
   private static final int MOVE_COST_PER_MEGABYTE = 6;
 
+  /** A worker sends few snapshots at once, and the peers of a queued node wait for it. */
+  private static final int MOVE_DELAY_FACTOR = 3;
+
   /** Between two phones, both are the cost of a side. */
   private final int phoneCost;
 
@@ -60,7 +63,8 @@ enum EventCost {
 
   /** Returns what each of two workers pays to move a node whose files take {@code storedBytes}. */
   static long computeMoveCost(long storedBytes) {
-    return RESTART_COST + 1 + MOVE_COST_PER_MEGABYTE * storedBytes / 1_000_000;
+    return MOVE_DELAY_FACTOR
+        * (RESTART_COST + 1 + MOVE_COST_PER_MEGABYTE * storedBytes / 1_000_000);
   }
 
   int getSideCost(boolean relay) {

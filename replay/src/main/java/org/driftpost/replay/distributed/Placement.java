@@ -25,6 +25,12 @@ final class Placement implements AutoCloseable {
   /** Phones of two villages meet few others of the same two workers, so their batches are small. */
   private static final int VISITOR_NETWORK_COST = 2;
 
+  /**
+   * A worker that waits for arriving nodes also seems to be behind. Making up for whole backlogs
+   * moves more nodes each period, until the moves set the pace: journal/replay-balance.md.
+   */
+  private static final int BACKLOG_DIVISOR = 2;
+
   private final Scenario scenario;
   private final int periodSeconds;
   private final int workerCount;
@@ -72,7 +78,9 @@ final class Placement implements AutoCloseable {
     return lastWorkerByNode;
   }
 
-  /** A worker that is behind starts with its backlog, and so gets less of the next period. */
+  /**
+   * A worker that is behind starts with part of its backlog, and so gets less of the next period.
+   */
   private void applyLoads(LoadEstimator loads) {
     for (int node = 0; node < scenario.getNodeCount(); node++) {
       int vertex = workerCount + node;
@@ -81,7 +89,8 @@ final class Placement implements AutoCloseable {
       // Until the sizes are known, they count as equal.
       graph.vertexBytes[vertex] = Math.max(1, loads.storedBytes[node]);
       if (lastWorkerByNode != null) {
-        graph.vertexWeights[lastWorkerByNode[node]] += loads.estimatePendingMicros(node);
+        graph.vertexWeights[lastWorkerByNode[node]] +=
+            loads.estimatePendingMicros(node) / BACKLOG_DIVISOR;
         long moveCost = EventCost.computeMoveCost(loads.storedBytes[node]);
         graph.addEdge(vertex, lastWorkerByNode[node], moveCost * EventCost.NOMINAL_MICROS);
       }

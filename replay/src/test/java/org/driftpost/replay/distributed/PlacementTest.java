@@ -77,14 +77,14 @@ class PlacementTest {
   void workerWithABacklogOrExpensiveNodesLosesNodes() throws IOException {
     try (Placement placement = createPlacement()) {
       int[] first = createPlan(placement, 0, EQUAL_SPEEDS);
-      // A phone costs about 120 in a period, so this is a third of a period.
+      // A phone costs about 120 in a period, so this is two thirds of a period, and half counts.
       int phone =
           IntStream.range(0, PHONE_COUNT).filter(node -> first[node] == 0).min().orElseThrow();
-      loads.addPendingCost(phone, 125 * PHONE_COUNT / 3);
+      loads.addPendingCost(phone, 250 * PHONE_COUNT / 3);
       int[] second = createPlan(placement, 1, EQUAL_SPEEDS);
       assertThat(Arrays.stream(second, 0, PHONE_COUNT).sum()).isEqualTo(PHONE_COUNT * 2 / 3);
 
-      loads.addPendingCost(phone, -125 * PHONE_COUNT / 3);
+      loads.addPendingCost(phone, -250 * PHONE_COUNT / 3);
       List<Messages.NodeLoad> expensive =
           IntStream.range(0, PHONE_COUNT)
               .filter(node -> second[node] == 1)
