@@ -58,3 +58,33 @@ A failed write now discards that period's files, and the run keeps the checkpoin
 
 Within each 32,768 tasks, the one that became ready last ran first. Eleven hours of day 5 of `highlands` 0.02, on one thread, concurrently: 92.3 s in encounters against 93.7,
 and 9.9 s of garbage collection against 12.6. The process's CPU time was 200 s against 199. It had cost 15% across machines before, so it stays out.
+
+## The placement oscillated
+
+Release 0.5.0's week at full size had workers waiting for each other 20% of the time, and a slow last tenth. Their totals were equal, but their days were not: one computed 1,842, 1,574, 2,947 and 79 s on days 4 to 7, around a mean of 1,800.
+The run moved 72,379 nodes, and a day's last move ended about 100 s after the day, or 300 s after day 6. So a worker sends only about ten snapshots a second, and a moving node's peers wait for it. They then seem to be behind, and the next plan moves still more.
+
+`harnesses/PlannerModel.java` runs the real `Placement` and `LoadEstimator` in a closed loop with a model of the workers, on the trace of `highlands` 1 (seed 7).
+
+**Wrong guesses.** With free moves, and with errors from the restarts' cost, the model stayed 99% busy. It oscillated only with two more facts: moves queue at their sender, and an encounter costs 2.9, 3.9, 8.2 or 9.5 ms if its two phones last met within 1, 6 or 24 h, or earlier (real nodes, scale 0.02).
+A node's measured rate therefore depends on the hours that its worker has reached. The time of a move was not measured; 200 ms for a store of the model's unit size gives the release's pattern.
+
+| 12 workers of 8 threads, whose speeds differ by 8% | Time, s | Busy | Moves |
+|---|---|---|---|
+| As it was | 2,475 | 56% | 48,252 |
+| Half of the backlog counts | 1,387 | 99% | 20,032 |
+| A move costs four times as much | 1,746 | 79% | 22,407 |
+| Half of the backlog, and three times the cost (chosen) | 1,377 | 99% | 10,233 |
+| Half of the backlog, and ten times the cost | 1,400 | 98% | 4,831 |
+| Half of the backlog, and rates averaged over earlier days | 1,398 | 98% | 15,940 |
+
+Without any backlog, an earlier version of the model was 92% busy, against 99.5%. On other seeds and conditions, before and after:
+
+| | Time, s | Busy | Moves |
+|---|---|---|---|
+| Speeds differ by 15%, and a move takes 100 ms | 1,706; 1,538 | 91%; 99% | 58,807; 11,341 |
+| By 20%, and 20 ms | 1,701; 1,622 | 92%; 94% | 77,392; 31,419 |
+| No checkpoints | 2,056; 1,516 | 74%; 99% | 42,637; 8,240 |
+| 20 workers | 2,543; 978 | 37%; 95% | 65,491; 17,411 |
+
+**These figures are the model's,** whose predictions have been too high before ([replay-hub.md](replay-hub.md)). It has no gateways. The placement never affects a replay's result.

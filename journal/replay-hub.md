@@ -33,4 +33,4 @@ That size cannot show the gain: its chain is 7 s of 590 s of CPU, before and aft
 
 ## What remains
 
-A gateway's visitors, up to 14,600 a week, still run one after the other, since each changes its weights. That is most of the chain of the first row.
+A gateway's visitors, up to 14,600 a week, still run one after the other, since each changes its weights. That is most of the chain of the first row. [gateway-visit.md](gateway-visit.md) shortens each visit.

@@ -13,7 +13,7 @@ import org.driftpost.replay.scenario.*;
 /**
  * A discrete-event model of a distributed replay without nodes, in a closed loop with the real
  * Placement and LoadEstimator (../replay-balance.md). Compile it against driftpost.jar.
- * Arguments: SCENARIO_DIR, then one word for each run, such as seed=2,sigma=0.1.
+ * Arguments: SCENARIO_DIR, then one word for each run, such as seed=2,sigma=0.1. It overrides DEFAULTS.
  */
 public final class PlannerModel {
   static final int DAY_SECONDS = 86_400, DAY_COUNT = 7, MAX_TASK_COUNT = 1 << 25, NONE = -1;

@@ -2,11 +2,13 @@ package org.driftpost.core.gateway;
 
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.MatchingSlots;
 import org.driftpost.core.gateway.Credentials.Member;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.policy.GatewayExits;
@@ -36,6 +39,10 @@ final class PeerTable {
    *     return
    */
   private record Targets(List<PeerQueue> exitPeers, List<PeerQueue> offPeers) {
+    boolean isEmpty() {
+      return exitPeers.isEmpty() && offPeers.isEmpty();
+    }
+
     boolean includesPeer(PeerQueue peer) {
       return exitPeers.contains(peer) || offPeers.contains(peer);
     }
@@ -48,6 +55,13 @@ final class PeerTable {
   /** By destination; null after a change. */
   private Targets @Nullable [] targets;
 
+  /**
+   * The copies that a peer may need, since a visit causes ten scans a second. Cleared whenever an
+   * old copy may become one of them, and by a reload.
+   */
+  private final Map<Label, MatchingSlots> scannedSlots = new EnumMap<>(Label.class);
+
+  private boolean includesAcknowledged;
   private int pendingCount;
 
   PeerTable(Gateway gateway) {
@@ -81,7 +95,7 @@ final class PeerTable {
         Optional.ofNullable(addMember(member)).ifPresent(added::add);
       }
     }
-    targets = null;
+    discardTargets();
     return added;
   }
 
@@ -94,7 +108,7 @@ final class PeerTable {
     }
     PeerQueue added = new PeerQueue(member, gateway.credentials, gateway.clock, gateway.random);
     peersById.put(member.getId(), added);
-    targets = null;
+    discardTargets();
     return added;
   }
 
@@ -104,14 +118,16 @@ final class PeerTable {
     peersById.values().stream().filter(PeerQueue::isOff).forEach(peer -> ids.add(peer.id));
     if (!ids.equals(offIds)) {
       offIds = ids;
-      targets = null;
+      discardTargets();
     }
   }
 
   /** Notes that the peer is on, and returns whether it was off. */
   boolean markOn(PeerQueue peer) {
     boolean wasOff = offIds.remove(peer.id);
-    targets = wasOff ? null : targets;
+    if (wasOff) {
+      discardTargets();
+    }
     return wasOff;
   }
 
@@ -129,16 +145,35 @@ final class PeerTable {
     ScanResult result = new ScanResult();
     pendingCount = 0;
     int nowHour = copies.getNowHour();
+    if (includesAcknowledged != needsAllCopies) {
+      includesAcknowledged = needsAllCopies;
+      scannedSlots.clear();
+    }
     for (Label label : Label.VALUES) {
       CopyIndex index = copies.getCopies(label);
-      for (int slot = 0; slot < index.getSize(); slot++) {
-        if ((needsAllCopies || !index.isAcknowledged(slot))
-            && index.getExpiryHour(slot) > nowHour) {
+      IntArrayList slots =
+          scannedSlots.computeIfAbsent(label, unused -> createScannedSlots(index)).findSlots();
+      for (int i = 0; i < slots.size(); i++) {
+        int slot = slots.get(i);
+        if (index.getExpiryHour(slot) > nowHour) {
           scanCopy(index, slot, result, index.getExpiryHour(slot) - nowHour);
         }
       }
     }
     result.fillQueues(gateway.getDailyCapBytes());
+  }
+
+  private MatchingSlots createScannedSlots(CopyIndex index) {
+    return new MatchingSlots(
+        index,
+        slot ->
+            (includesAcknowledged || !index.isAcknowledged(slot))
+                && !getTargets(index.getZone(slot)).isEmpty());
+  }
+
+  private void discardTargets() {
+    targets = null;
+    scannedSlots.clear();
   }
 
   /** With a shared key, a gateway of this zone may be new since a copy was acknowledged. */
@@ -152,9 +187,6 @@ final class PeerTable {
 
   private void scanCopy(CopyIndex index, int slot, ScanResult result, int remainingHours) {
     Targets copyTargets = getTargets(index.getZone(slot));
-    if (copyTargets.exitPeers().isEmpty() && copyTargets.offPeers().isEmpty()) {
-      return;
-    }
     releaseIfAcknowledged(index, slot);
     boolean pending = !index.isAcknowledged(slot);
     pendingCount += pending ? 1 : 0;
@@ -195,6 +227,7 @@ final class PeerTable {
         }
       }
     }
+    scannedSlots.clear();
     peer.applyReset(hasCopies);
     peer.setRepeatingAll(hasCopies && isSibling(peer));
     return hasCopies;
