@@ -1,17 +1,21 @@
 package org.driftpost.core.platform;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
 /** Randomness for keys and decisions. Outside a simulation it must be cryptographically secure. */
 public interface RandomSource {
   long nextLong();
 
   default byte[] nextBytes(int length) {
-    byte[] bytes = new byte[length];
-    long word = 0;
-    for (int i = 0; i < length; i++) {
-      word = i % Long.BYTES == 0 ? nextLong() : word >>> Byte.SIZE;
-      bytes[i] = (byte) word;
+    long[] words = new long[(length + Long.BYTES - 1) / Long.BYTES];
+    for (int i = 0; i < words.length; i++) {
+      words[i] = nextLong();
     }
-    return bytes;
+    ByteBuffer bytes = ByteBuffer.allocate(words.length * Long.BYTES);
+    bytes.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(words);
+    return length == bytes.capacity() ? bytes.array() : Arrays.copyOf(bytes.array(), length);
   }
 
   /** Returns a value in [0, {@code bound}). */

@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.IntIntHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -77,8 +76,10 @@ final class DirectReceiver {
   byte[] createRequest(boolean ready) {
     List<Long> addresses = new ArrayList<>();
     if (ready && peerSummary != null) {
-      BitSet summarized = new BitSet();
-      Arrays.stream(peerSummary).forEach(summarized::set);
+      BitSet summarized = new BitSet(1 << DirectSummary.VALUE_BITS);
+      for (int value : peerSummary) {
+        summarized.set(value);
+      }
       for (DirectAddresses expected : delivery.addresses().listDirectAddresses()) {
         int[] values =
             DirectSummary.computeValues(peerSalt, expected.getAddresses(), expected.getSize());
@@ -93,7 +94,8 @@ final class DirectReceiver {
     // Each match has the same chance if there are too many.
     int start = delivery.random().nextInt(Math.max(1, addresses.size()));
     Collections.rotate(addresses, start);
-    return DirectSummary.encodeRequest(ownSalt, addresses, delivery.random());
+    return DirectSummary.encodeRequest(
+        ownSalt, addresses.stream().mapToLong(Long::longValue).toArray(), delivery.random());
   }
 
   boolean hasDueRecord() {

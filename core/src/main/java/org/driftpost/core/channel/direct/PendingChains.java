@@ -1,7 +1,9 @@
 package org.driftpost.core.channel.direct;
 
+import com.carrotsearch.hppc.IntHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -49,9 +51,13 @@ final class PendingChains {
     if (ready) {
       selectIdleChains();
     }
-    List<Long> addresses = new ArrayList<>(listedChains.size());
-    listedChains.forEach(listed -> addresses.add(listed.address()));
-    return DirectSummary.encode(ownSalt, addresses, delivery.random());
+    return DirectSummary.encode(ownSalt, listAddresses(), delivery.random());
+  }
+
+  private long[] listAddresses() {
+    long[] addresses = new long[listedChains.size()];
+    Arrays.setAll(addresses, index -> listedChains.get(index).address());
+    return addresses;
   }
 
   /** Returns whether a channel that the summary omits now has something for its peer. */
@@ -64,13 +70,11 @@ final class PendingChains {
 
   /** Returns the listed chains that the body of a {@code request} names, with their channels. */
   Map<SendChain, Channel> findRequested(ByteBuffer request, byte[] peerSalt) {
-    Set<Integer> requestedEntries = new HashSet<>();
+    IntHashSet requestedEntries = new IntHashSet(DirectSummary.REQUEST_ENTRY_COUNT);
     while (request.hasRemaining()) {
       requestedEntries.add(request.getInt());
     }
-    int[] entries =
-        DirectSummary.computeRequestEntries(
-            peerSalt, listedChains.stream().mapToLong(ListedChain::address).toArray());
+    int[] entries = DirectSummary.computeRequestEntries(peerSalt, listAddresses());
     Map<SendChain, Channel> requested = new LinkedHashMap<>();
     for (int index = 0; index < entries.length; index++) {
       if (requestedEntries.contains(entries[index])) {

@@ -1,8 +1,8 @@
 package org.driftpost.core.channel.wire;
 
+import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Collection;
 import org.driftpost.core.filter.RicePage;
 import org.driftpost.core.platform.RandomSource;
 
@@ -16,7 +16,7 @@ public final class DirectSummary {
   public static final int VALUE_COUNT = 416;
 
   /** One in 158 addresses matches by chance: at most about 15 of a node with 400 channels. */
-  private static final int VALUE_BITS = 16;
+  public static final int VALUE_BITS = 16;
 
   public static final int REQUEST_ENTRY_COUNT = 25;
   public static final int MAX_BYTES = 1 + RicePage.getMaxEncodedBytes(VALUE_COUNT, VALUE_BITS);
@@ -25,7 +25,7 @@ public final class DirectSummary {
   private DirectSummary() {}
 
   /** Returns the summary of the first {@link #VALUE_COUNT} distinct {@code addresses}. */
-  public static byte[] encode(byte[] salt, Collection<Long> addresses, RandomSource random) {
+  public static byte[] encode(byte[] salt, long[] addresses, RandomSource random) {
     int[] values = computeValues(salt, padAddresses(addresses, VALUE_COUNT, random), VALUE_COUNT);
     return org.bouncycastle.util.Arrays.prepend(
         RicePage.encode(values, VALUE_BITS), DirectRecords.SUMMARY);
@@ -46,7 +46,7 @@ public final class DirectSummary {
   }
 
   /** Returns the request for the first {@link #REQUEST_ENTRY_COUNT} distinct {@code addresses}. */
-  public static byte[] encodeRequest(byte[] salt, Collection<Long> addresses, RandomSource random) {
+  public static byte[] encodeRequest(byte[] salt, long[] addresses, RandomSource random) {
     ByteBuffer output = ByteBuffer.allocate(REQUEST_BYTES).put(DirectRecords.REQUEST);
     int[] entries =
         computeRequestEntries(salt, padAddresses(addresses, REQUEST_ENTRY_COUNT, random));
@@ -58,18 +58,22 @@ public final class DirectSummary {
 
   /** Returns the entry of each address, in the same order. */
   public static int[] computeRequestEntries(byte[] salt, long[] addresses) {
-    return Arrays.stream(DirectRecords.hashAddresses(salt, "request", addresses, addresses.length))
-        .mapToInt(hash -> (int) hash)
-        .toArray();
+    long[] hashes = DirectRecords.hashAddresses(salt, "request", addresses, addresses.length);
+    int[] entries = new int[hashes.length];
+    Arrays.setAll(entries, i -> (int) hashes[i]);
+    return entries;
   }
 
   /** An address must not repeat, because the padding never does. */
-  private static long[] padAddresses(Collection<Long> addresses, int count, RandomSource random) {
+  private static long[] padAddresses(long[] addresses, int count, RandomSource random) {
     long[] padded = new long[count];
     ByteBuffer.wrap(random.nextBytes(count * Long.BYTES)).asLongBuffer().get(padded);
-    long[] distinct =
-        addresses.stream().distinct().limit(count).mapToLong(Long::longValue).toArray();
-    System.arraycopy(distinct, 0, padded, 0, distinct.length);
+    LongHashSet distinct = new LongHashSet(Math.min(count, addresses.length));
+    for (int i = 0; i < addresses.length && distinct.size() < count; i++) {
+      if (distinct.add(addresses[i])) {
+        padded[distinct.size() - 1] = addresses[i];
+      }
+    }
     return padded;
   }
 }
