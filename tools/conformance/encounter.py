@@ -11,7 +11,7 @@ OFFER, ANSWER, COPIES, VACCINES, END = range(10, 15)
 OFFER_VALUE_BITS = 26
 DECLINED = 23
 SIGNATURE = 32
-COMPACT_OFFER, COMPACT_ANSWER, EXTENDED_QUERY = range(35, 38)
+COMPACT_OFFER, COMPACT_ANSWER, EXTENDED_QUERY, COMPACT_COPIES = range(35, 39)
 COMPACT_VALUE_BITS = 24
 TRANSFER = 64
 # The first byte of a phone's hello.
@@ -89,6 +89,24 @@ def decode_compact_offer(body):
     return list(zip(values, shares, strict=True))
 
 
+def decode_compact_copies(body):
+    """Returns the envelopes."""
+    reader, envelopes = Reader(body), []
+    count, minimums = reader.read_integer(), reader.read_bytes(7)
+    widths = [half for byte in reader.read_bytes(4) for half in (byte % 16, byte // 16)][:7]
+    bits = int.from_bytes(reader.read_bytes((count * sum(widths) + 7) // 8), "little")
+    for _ in range(count):
+        row = bytearray()
+        for minimum, width in zip(minimums, widths):
+            bits, excess = divmod(bits, 1 << width)
+            row.append(minimum + excess)
+        header = bytes(row[2:3] + reader.read_bytes(8) + row[3:])
+        length = ENVELOPE_BYTES_BY_CLASS[(header[0] - FIRST_ENVELOPE_BYTE) % 16]
+        envelopes.append(header + reader.read_bytes(length - HEADER_BYTES))
+    assert not reader.remaining
+    return envelopes
+
+
 class Encounter:
     """Follows the peer's rounds, announces and serves `held`, and wants every offer and batch."""
 
@@ -150,6 +168,8 @@ class Encounter:
             reader = Reader(body)
             while reader.remaining:
                 self.taken.append((0, read_item(reader)))
+        elif kind == COMPACT_COPIES:
+            self.taken += [(0, envelope) for envelope in decode_compact_copies(body)]
         elif kind == BATCH:
             self._accept_batch(Reader(body))
         elif kind == CONFIRMATION:

@@ -5,7 +5,7 @@ from unittest import mock
 
 from encounter import ANSWER, CLAIM, DECLINED, EXTENDED_STAY, HELLO, OFFER, PHONE, Encounter
 from encounter import COMPACT_ANSWER, COMPACT_OFFER, COMPACT_VALUE_BITS, decode_compact_offer
-from encounter import EXTENDED_QUERY, OFFER_VALUE_BITS, REPLY
+from encounter import COMPACT_COPIES, EXTENDED_QUERY, OFFER_VALUE_BITS, REPLY
 from encounter import decode_offer, encode_compact_offer, encode_offer, get_coarse_time
 from filters import decode_rice_list, encode_rice_list, encode_rice_page
 from fixtures import DaemonTestCase, create_envelopes
@@ -92,7 +92,7 @@ class ZonedPhoneTest(DaemonTestCase):
         _, first_taken = encounter.run_until(lambda: encounter.taken)[0]
         self.assertIn(encounter.compute_offer_value(first_taken, is_own=False), offer)
 
-    def test_compact_offers_are_read_in_both_directions(self):
+    def test_compact_records_are_as_specified(self):
         held = self.store_envelopes(create_envelopes(300, self.zone))
         [missing] = create_envelopes(1, self.zone)
         encounter = self.start_encounter(claim=EXTENDED_STAY)
@@ -108,6 +108,8 @@ class ZonedPhoneTest(DaemonTestCase):
         encounter.send_record(COMPACT_OFFER, encode_compact_offer(values, 40))
         answer = decode_rice_list(encounter.receive_record(COMPACT_ANSWER))
         self.assertEqual(answer, [3 * sorted(values).index(values[0])])
+        encounter.receive_record(COMPACT_COPIES)
+        encounter.run_until(lambda: len({each for _, each in encounter.taken} & set(held)) > 250)
 
     def test_extended_query_gets_the_held_envelope(self):
         [held] = self.store_envelopes(create_envelopes(1, self.zone))

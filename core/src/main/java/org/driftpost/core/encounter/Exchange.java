@@ -445,7 +445,7 @@ final class Exchange implements Link.Handler {
           RecordKind.COMPACT_ANSWER ->
           Counter.OFFER_BYTES;
       case RecordKind.BATCH -> Counter.SPRAY_BYTES;
-      case RecordKind.COPIES, RecordKind.REPORT -> Counter.TRANSIT_BYTES;
+      case RecordKind.COPIES, RecordKind.COMPACT_COPIES, RecordKind.REPORT -> Counter.TRANSIT_BYTES;
       case RecordKind.VACCINES -> Counter.VACCINE_BYTES;
       case RecordKind.UPLOAD, RecordKind.BLOCK -> Counter.WRAPPED_BYTES;
       case RecordKind.RELEASE -> Counter.RELEASE_BYTES;

@@ -12,6 +12,7 @@ import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.SlotSet;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordBuilder;
@@ -271,7 +272,8 @@ final class OfferSender {
       giver.handleBatchSent();
       return batch;
     }
-    return cached.poll();
+    byte[] copies = cached.poll();
+    return copies == null || revision == Revision.BASE ? copies : CompactCopies.encode(copies);
   }
 
   /** Returns false if the copy must wait for an open handoff to end. */

@@ -7,6 +7,7 @@ import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.SlotSet;
 import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -69,6 +70,11 @@ final class PhoneExchange implements Round {
       case RecordKind.OFFER_ANSWER -> offers.handleAnswer(OfferFormat.FIXED, body);
       case RecordKind.COMPACT_OFFER, RecordKind.COMPACT_ANSWER -> handleCompactRecord(kind, body);
       case RecordKind.COPIES -> handleCopies(Batch.decodeCopies(retainBody(body)));
+      case RecordKind.COMPACT_COPIES -> {
+        if (revision == Revision.EXTENDED) {
+          handleCopies(CompactCopies.decode(body));
+        }
+      }
       case RecordKind.DECLINED -> offers.handleDeclined(body);
       case RecordKind.BATCH -> handleBatch(Batch.decodeHandoffs(retainBody(body)));
       case RecordKind.REPLY -> handleReply(RecordKind.readBytes(body, body.remaining()));
@@ -81,6 +87,8 @@ final class PhoneExchange implements Round {
   public void handleLostRecord(byte kind, ByteBuffer body) {
     if (kind == RecordKind.COPIES) {
       offers.handleLostCopies(Batch.decodeCopies(body));
+    } else if (kind == RecordKind.COMPACT_COPIES) {
+      offers.handleLostCopies(CompactCopies.decode(body));
     } else if (kind == RecordKind.BATCH) {
       offers.handleLostCopies(Batch.decodeHandoffs(body));
     }

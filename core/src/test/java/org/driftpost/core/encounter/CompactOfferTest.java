@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.driftpost.core.carry.Share;
+import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -102,6 +103,49 @@ class CompactOfferTest {
         .isCloseTo(weight, withinPercentage(0.1));
   }
 
+  /** Each column's range is from none to all of its bits, so the rows have many widths. */
+  @Test
+  void compactCopiesRestoreEveryByteAndAreNeverLonger() {
+    int compactCount = 0;
+    for (int run = 0; run < 300; run++) {
+      int[] bounds = random.ints(4, 0, 9).map(bits -> 1 << bits).toArray();
+      ByteBuffer record = ByteBuffer.allocate(40_000).put(RecordKind.COPIES);
+      for (int i = random.nextInt(100); i >= 0; i--) {
+        byte[] envelope =
+            network.createEnvelope(random.nextInt(16), random.nextInt(bounds[0] * bounds[1]));
+        envelope[10] = (byte) random.nextInt(bounds[2]);
+        record.put((byte) (250 + random.nextInt(bounds[3]))).put((byte) random.nextInt(bounds[1]));
+        record.put(envelope);
+      }
+      byte[] plain = Arrays.copyOf(record.array(), record.position());
+
+      byte[] encoded = CompactCopies.encode(plain);
+
+      if (encoded[0] == RecordKind.COMPACT_COPIES) {
+        compactCount++;
+        assertThat(encoded.length).isLessThan(plain.length);
+        byte[] items = CompactCopies.decode(getBody(encoded)).buffer();
+        assertThat(RecordKind.createRecord(RecordKind.COPIES, items)).isEqualTo(plain);
+      }
+    }
+    assertThat(compactCount).isGreaterThan(200);
+  }
+
+  @Test
+  void giverTakesBackTheSharesOfCompactCopiesThatTheLinkHasNotAcknowledged() {
+    List<byte[]> held = storeCopies(phone, network.createEnvelopes(100, 0, network.getZone(0)));
+    TestLink link = new TestLink(phone, network.addPhone(0), BLE);
+    while (sentRecords.stream().noneMatch(record -> record[0] == RecordKind.COMPACT_COPIES)) {
+      assertThat(link.step()).isTrue();
+    }
+
+    link.close();
+
+    ScriptedPeer peer = network.createPeer(0, 0).ignoreOffers().visit(phone);
+    assertThat(TestNetwork.getAddresses(held))
+        .allMatch(address -> peer.getOfferedShare(address).weight() == 2);
+  }
+
   @Test
   void residentGetsCompactOffersAfterTheFirstAndEveryCopyThatItLacks() {
     List<byte[]> held = storeCopies(phone, network.createEnvelopes(2000, 0, network.getZone(0)));
@@ -112,7 +156,8 @@ class CompactOfferTest {
     List<Byte> kinds = sentRecords.stream().map(record -> record[0]).toList();
     assertThat(kinds)
         .containsOnlyOnce(RecordKind.OFFER)
-        .containsSubsequence(RecordKind.OFFER, RecordKind.COMPACT_OFFER);
+        .containsSubsequence(RecordKind.OFFER, RecordKind.COMPACT_OFFER)
+        .contains(RecordKind.COMPACT_COPIES);
     // One value in 10,000 falsely matches a copy that has arrived.
     assertThat(peer.getCounts()).hasSizeBetween(held.size() - 3, held.size());
   }
@@ -125,7 +170,10 @@ class CompactOfferTest {
 
     assertThat(peer.recordKinds)
         .doesNotContain(
-            RecordKind.COMPACT_OFFER, RecordKind.COMPACT_ANSWER, RecordKind.EXTENDED_QUERY);
+            RecordKind.COMPACT_OFFER,
+            RecordKind.COMPACT_ANSWER,
+            RecordKind.EXTENDED_QUERY,
+            RecordKind.COMPACT_COPIES);
     assertThat(peer.offeredEnvelopes).hasSameSizeAs(held);
   }
 

@@ -8,11 +8,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
+import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.link.Link;
 import org.driftpost.core.model.MalformedDataException;
 
-/** The body of a compact offer or answer that decodes must survive another encoding. */
+/**
+ * The body of a compact offer, answer or record of copies that decodes must survive another
+ * encoding.
+ */
 final class OfferFuzzTarget implements FuzzTarget {
   private static final OfferFormat FORMAT = OfferFormat.COMPACT;
   private static final int ENTRY_COUNT = 100;
@@ -31,11 +39,23 @@ final class OfferFuzzTarget implements FuzzTarget {
     }
     Offer offer = new Offer(random.ints(ENTRY_COUNT, 0, 1 << FORMAT.valueBits).toArray(), codes);
     return List.of(
-        getBody(FORMAT.encodeOffer(offer).record()), getBody(FORMAT.encodeAnswers(codes)));
+        getBody(FORMAT.encodeOffer(offer).record()),
+        getBody(FORMAT.encodeAnswers(codes)),
+        getBody(CompactCopies.encode(createCopies(random))));
+  }
+
+  private static byte[] createCopies(Random random) {
+    ByteBuffer record = ByteBuffer.allocate(Link.MAX_RECORD_BYTES).put(RecordKind.COPIES);
+    for (int i = 0; i < 20; i++) {
+      record.put((byte) random.nextInt(20)).put((byte) random.nextInt());
+      record.put(Envelope.create(i % 3, random.nextLong(), 1_800_000_000L + 3600L * i, i % 5));
+    }
+    return Arrays.copyOf(record.array(), record.position());
   }
 
   @Override
   public void runInput(byte[] input) {
+    runDecoder(() -> checkCopies(CompactCopies.decode(ByteBuffer.wrap(input))));
     runDecoder(() -> checkOffer(FORMAT.decodeOffer(ByteBuffer.wrap(input))));
     runDecoder(() -> checkAnswers(FORMAT.decodeAnswers(answeredOffer, ByteBuffer.wrap(input))));
   }
@@ -46,6 +66,17 @@ final class OfferFuzzTarget implements FuzzTarget {
     assertThat(decoded.values()).isEqualTo(offer.values());
     for (int i = 0; i < offer.shares().length; i++) {
       assertThat(decoded.shares()[i]).isEqualTo(offer.shares()[encoded.order()[i]]);
+    }
+  }
+
+  private static void checkCopies(Batch batch) {
+    assertThat(Batch.decodeCopies(ByteBuffer.wrap(batch.buffer())).offsets())
+        .isEqualTo(batch.offsets());
+    byte[] record =
+        CompactCopies.encode(RecordKind.createRecord(RecordKind.COPIES, batch.buffer()));
+    if (record[0] == RecordKind.COMPACT_COPIES) {
+      assertThat(CompactCopies.decode(ByteBuffer.wrap(getBody(record))).buffer())
+          .isEqualTo(batch.buffer());
     }
   }
 

@@ -16,6 +16,7 @@ import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
+import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.Page;
@@ -354,6 +355,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         }
       }
       case RecordKind.COPIES -> addOffered(Batch.decodeCopies(body));
+      case RecordKind.COMPACT_COPIES -> addOffered(CompactCopies.decode(body));
       case RecordKind.BATCH -> {
         Batch batch = Batch.decodeHandoffs(body);
         addOffered(batch);

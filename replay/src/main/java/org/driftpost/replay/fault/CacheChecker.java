@@ -87,11 +87,12 @@ final class CacheChecker implements Device.Observer {
 
   @Override
   public void onRecord(byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {
-    handlingForgedCopies = !sent && history.flooding && buffer[offset] == RecordKind.COPIES;
+    boolean hasCopies =
+        buffer[offset] == RecordKind.COPIES || buffer[offset] == RecordKind.COMPACT_COPIES;
+    handlingForgedCopies = !sent && history.flooding && hasCopies;
     if (sent) {
       history.sentRecords.add(Arrays.copyOfRange(buffer, offset, offset + length));
-      device.context.countIf(
-          buffer[offset] == RecordKind.COPIES, Statistic.RECORDS_OF_CACHE_COPIES);
+      device.context.countIf(hasCopies, Statistic.RECORDS_OF_CACHE_COPIES);
       device.context.countIf(
           buffer[offset] == RecordKind.UPLOAD, Statistic.RECORDS_OF_UPLOADED_BLOCKS);
     }

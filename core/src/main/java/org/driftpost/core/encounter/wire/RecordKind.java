@@ -47,6 +47,7 @@ public final class RecordKind {
   public static final byte COMPACT_OFFER = 35;
   public static final byte COMPACT_ANSWER = 36;
   public static final byte EXTENDED_QUERY = 37;
+  public static final byte COMPACT_COPIES = 38;
 
   /** Extension i has the kind {@code FIRST_EXTENSION + i}. Unknown kinds are ignored. */
   public static final byte FIRST_EXTENSION = 64;
