@@ -69,7 +69,7 @@ final class OfferSender {
   private final SlotSet[] peerCopies = new SlotSet[Label.VALUES.size()];
 
   private final Revision revision;
-  private OfferQueue queue;
+  private final OfferQueue queue;
   private @Nullable OpenOffer openOffer;
   private boolean padding;
   private int sentOfferCount;
@@ -85,7 +85,7 @@ final class OfferSender {
     giver = session.giver();
     history = session.history();
     history.startRound(roundNumber, node.platform().clock().getMonotonicMillis());
-    queue = forwarding.selectOffered(false);
+    queue = forwarding.selectOffered();
     remainingBytes = forwarding.getPayloadBudgetBytes();
     LinkProperties link = session.link();
     cached = new RecordBuilder(RecordKind.COPIES, link);
@@ -222,9 +222,6 @@ final class OfferSender {
         forwarding.handlePeerHolds(
             selection.getIndex(position), slots[i], offer.weights()[i], atRelay);
       }
-    }
-    if (queue.needsWholeStore()) {
-      queue = forwarding.selectOffered(true).continueFrom(queue);
     }
   }
 
