@@ -20,6 +20,14 @@ public final class SlotSet {
     knownRemovalCount = index.getRemovalCount();
   }
 
+  /** Returns the set of all copies that {@code index} has now. */
+  public static SlotSet createFull(CopyIndex index) {
+    SlotSet set = new SlotSet(index);
+    set.update();
+    Arrays.fill(set.words, -1);
+    return set;
+  }
+
   /** Drops the slots that now have other copies. */
   public void update() {
     int wordCount = index.getSize() / Long.SIZE + 1;
@@ -43,6 +51,6 @@ public final class SlotSet {
   }
 
   public boolean contains(int slot) {
-    return (words[slot >>> 6] >>> slot & 1) != 0;
+    return slot < knownSize && (words[slot >>> 6] >>> slot & 1) != 0;
   }
 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.SlotSet;
 import org.driftpost.core.carry.Weight;
 
 /** Copies chosen for one link. A copy may be gone by the time that its turn comes. */
@@ -17,6 +18,9 @@ public final class Selection {
   /** The local index, and the private one. */
   private final CopyIndex[] indexes;
 
+  /** For each index, the slots that have held the same copy since this selection began. */
+  private final SlotSet[] unmovedSlots;
+
   private long[] addresses;
 
   /** The rank and the label above the slot that the copy had when it was selected. */
@@ -27,6 +31,7 @@ public final class Selection {
   /** Creates an empty selection, which {@link #append} extends in any order of ranks. */
   Selection(CopyIndex localIndex, CopyIndex privateIndex) {
     indexes = new CopyIndex[] {localIndex, privateIndex};
+    unmovedSlots = new SlotSet[] {SlotSet.createFull(localIndex), SlotSet.createFull(privateIndex)};
     addresses = new long[0];
     keys = new int[0];
   }
@@ -98,8 +103,14 @@ public final class Selection {
   /** As {@link #findSlot} for each position. It also prefetches the copies' attributes. */
   public int[] findSlots(IntArrayList positions) {
     int[] slots = new int[positions.size()];
+    unmovedSlots[0].update();
+    unmovedSlots[1].update();
     for (int i = 0; i < slots.length; i++) {
-      slots[i] = findSlot(positions.buffer[i]);
+      int position = positions.buffer[i];
+      int slot = getSelectedSlot(position);
+      // Comparing the address would be a cache miss.
+      boolean unmoved = unmovedSlots[keys[position] >>> CopyIndex.SLOT_BITS & 1].contains(slot);
+      slots[i] = unmoved ? slot : findSlot(position);
     }
     for (int i = 0; i < slots.length; i++) {
       if (slots[i] != CopyIndex.ABSENT) {

@@ -138,6 +138,25 @@ class SaltedLookupTest {
     assertThat(containedCount).isGreaterThan(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 1000})
+  void fullSlotSetContainsOnlySlotsThatStillHaveTheirFirstCopies(int maxChangeCount) {
+    CopyIndex index = indexes.get(0);
+    long[] addresses = random.longs(10_000).toArray();
+    Arrays.stream(addresses).forEach(address -> index.add(address, 0, 0, 0, 0, 0));
+    SlotSet set = SlotSet.createFull(index);
+    assertThat(IntStream.range(0, addresses.length).filter(set::contains)).hasSameSizeAs(addresses);
+    for (int step = 0; step < 30; step++) {
+      for (int i = random.nextInt(maxChangeCount); i >= 0; i--) {
+        changeIndex(index);
+      }
+      random.longs(step % 3 * 100L).forEach(address -> index.add(address, 0, 0, 0, 0, 0));
+      set.update();
+      assertThat(IntStream.range(0, 20_000).filter(set::contains))
+          .allMatch(slot -> slot < addresses.length && index.isAt(addresses[slot], slot));
+    }
+  }
+
   @Test
   void largeIndexLogsAnOffersWorthOfRemovalsAcrossItsGrowth() {
     CopyIndex index = indexes.get(0);
