@@ -319,15 +319,6 @@ public final class CopyIndex {
     prefetchedSum += (int) entries.getAttributes(slot);
   }
 
-  /** As {@link #prefetchAttributes(int)} for each of {@code slots} that is not {@link #ABSENT}. */
-  public void prefetchAttributes(int[] slots) {
-    long sum = 0;
-    for (int i = 0; i < slots.length && size > 0; i++) {
-      sum += entries.getAttributes(slots[i] & ~slots[i] >> (Integer.SIZE - 1));
-    }
-    prefetchedSum += (int) sum;
-  }
-
   /** As {@link #prefetchAttributes}, for the length and the location of a slot that may be free. */
   public void prefetchPayload(int slot) {
     prefetchedSum += slot < size ? entries.getPayload(slot) : 0;

@@ -65,6 +65,22 @@ public final class SaltedLookup {
     public int[] getSlots(CopyIndex index) {
       return slots[indexes.indexOf(index)];
     }
+
+    /** Returns the positions of the values that match {@code index}, and prefetches their copies. */
+    public int[] listPositions(CopyIndex index) {
+      int[] indexSlots = getSlots(index);
+      int[] positions = new int[indexSlots.length];
+      int count = 0;
+      // A branch would be mispredicted for every fourth value.
+      for (int position = 0; position < indexSlots.length; position++) {
+        positions[count] = position;
+        count += ~indexSlots[position] >>> (Integer.SIZE - 1);
+      }
+      for (int i = 0; i < count; i++) {
+        index.prefetchAttributes(indexSlots[positions[i]]);
+      }
+      return Arrays.copyOf(positions, count);
+    }
   }
 
   public SaltedLookup(CopyStore store, AddressPrf salt, RandomSource random) {

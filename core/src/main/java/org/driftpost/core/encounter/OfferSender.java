@@ -214,6 +214,7 @@ final class OfferSender {
       if (answer == Offer.WANTED) {
         if (!history.isWithheld(selection.getAddresses()[position])) {
           queue.handleWanted(position);
+          selection.getIndex(position).prefetchPayload(Math.max(0, slots[i]));
         }
       } else if (answer == Offer.VACCINATED) {
         queue.handleVaccinated(position);

@@ -121,7 +121,7 @@ final class PhoneExchange implements Round {
       vaccines.addOffered(matches, codes);
       for (Label label : Label.VALUES) {
         CopyIndex index = node.copies().getCopies(label);
-        mergeHeld(index, matches.getSlots(index), offer, codes, offers.getPeerCopies(label));
+        mergeHeld(index, matches, offer, codes, offers.getPeerCopies(label));
       }
     }
     answer = format.encodeAnswers(codes);
@@ -129,12 +129,11 @@ final class PhoneExchange implements Round {
 
   /** Answers the wanted entries that {@code index} holds, and takes their weight. */
   private void mergeHeld(
-      CopyIndex index, int[] slots, Offer offer, byte[] codes, SlotSet peerCopies) {
+      CopyIndex index, SaltedLookup.Matches matches, Offer offer, byte[] codes, SlotSet peerCopies) {
     peerCopies.update();
-    index.prefetchAttributes(slots);
-    for (int i = 0; i < slots.length; i++) {
-      if (slots[i] != CopyIndex.ABSENT
-          && codes[i] == Offer.WANTED
+    int[] slots = matches.getSlots(index);
+    for (int i : matches.listPositions(index)) {
+      if (codes[i] == Offer.WANTED
           && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
         Share share = Share.decode(offer.shares()[i]);
         // The plain answer is the shorter one, and the peer already has a flag that it offers.
