@@ -3,6 +3,7 @@ package org.driftpost.core.encounter;
 import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SaltedLookup;
@@ -174,9 +175,11 @@ final class Fetcher {
     }
   }
 
-  /** Returns the values of the query that {@link #pollQuery} is yet to return. */
-  int[] getQueriedValues() {
-    return unsentQuery == null ? new int[0] : unsentQuery.values();
+  /** Passes the addresses and the values of the unsent query, if there is one. */
+  void passQueried(BiConsumer<long[], int[]> consumer) {
+    if (unsentQuery != null) {
+      consumer.accept(search.getQueriedAddresses(), unsentQuery.values());
+    }
   }
 
   byte @Nullable [] pollQuery() {

@@ -34,7 +34,7 @@ final class OfferSender {
   private static final int MEAN_COPY_BYTES = 150;
 
   /**
-   * The entry of a candidate that is not offered, because the peer has offered it or it is gone.
+   * The entry of a candidate that is not offered, because it is gone, queried or the peer's.
    */
   private static final int SKIPPED = -1;
 
@@ -71,6 +71,7 @@ final class OfferSender {
   private final Revision revision;
   private final OfferQueue queue;
   private @Nullable OpenOffer openOffer;
+  private long[] queriedAddresses = {};
   private boolean padding;
   private int sentOfferCount;
   private int nextOfferCount;
@@ -96,15 +97,10 @@ final class OfferSender {
     padding = roundNumber == 0 && forwarding.getListing().isPadded();
   }
 
-  /** Keeps {@code values}, which another list of the round has, out of its offers. */
-  void excludeValues(int[] values) {
-    entries.reserve(values);
-    for (int value : values) {
-      int entry = entries.findEntry(value);
-      if (entries.tryAdd(entry, value)) {
-        entries.setAnswer(entry, Offer.HELD);
-      }
-    }
+  /** Keeps the {@code addresses} of an extended query, with its {@code values}, out of the offers. */
+  void excludeQueried(long[] addresses, int[] values) {
+    queriedAddresses = addresses;
+    entries.addQueried(values);
   }
 
   SlotSet getPeerCopies(Label label) {
@@ -163,12 +159,15 @@ final class OfferSender {
     int count = 0;
     for (int i = 0; i < slots.length; i++) {
       int position = positions.buffer[i];
+      int entry = entries.findEntry(candidateValues[i]);
       boolean skipped =
           slots[i] == CopyIndex.ABSENT
-              || getPeerCopies(selection.getLabel(position)).contains(slots[i]);
-      candidateEntries[i] = skipped ? SKIPPED : entries.findEntry(candidateValues[i]);
+              || getPeerCopies(selection.getLabel(position)).contains(slots[i])
+              || (entries.isQueried(entry)
+                  && org.bouncycastle.util.Arrays.contains(queriedAddresses, selection.getAddresses()[position]));
+      candidateEntries[i] = skipped ? SKIPPED : entry;
       weights[i] = -1;
-      if (!skipped && entries.tryAdd(candidateEntries[i], candidateValues[i])) {
+      if (!skipped && entries.tryAdd(entry, candidateValues[i])) {
         Share share =
             disclosed ? forwarding.getShare(selection.getIndex(position), slots[i]) : Share.NONE;
         weights[i] = share.weight();

@@ -10,7 +10,12 @@ final class OfferedEntries {
   private static final int ANSWER_BITS = 2;
   private static final int ANSWER_MASK = (1 << ANSWER_BITS) - 1;
 
-  /** Linear probing, by the low bits of a value. An element is a value plus 1, and its answer. */
+  /** The round's query has the value, and no offer has listed it. */
+  private static final int QUERIED_BIT = 1 << ANSWER_BITS;
+
+  private static final int VALUE_SHIFT = ANSWER_BITS + 1;
+
+  /** Linear probing, by the low bits of a value. An element is a value plus 1, above its state. */
   private int[] table = {};
 
   private int size;
@@ -27,7 +32,7 @@ final class OfferedEntries {
       table = new int[Math.max(MIN_TABLE_LENGTH, 8 * Integer.highestOneBit(size + count))];
       for (int element : oldTable) {
         if (element != 0) {
-          table[findEntry((element >>> ANSWER_BITS) - 1)] = element;
+          table[findEntry((element >>> VALUE_SHIFT) - 1)] = element;
         }
       }
     }
@@ -42,20 +47,34 @@ final class OfferedEntries {
   int findEntry(int value) {
     int mask = table.length - 1;
     int entry = value & mask;
-    while (table[entry] != 0 && table[entry] >>> ANSWER_BITS != value + 1) {
+    while (table[entry] != 0 && table[entry] >>> VALUE_SHIFT != value + 1) {
       entry = (entry + 1) & mask;
     }
     return entry;
   }
 
-  /** Adds {@code value} at the result of {@link #findEntry}, and returns whether it is new. */
+  /** Adds {@code value} at the result of {@link #findEntry}, and returns false if an offer has it. */
   boolean tryAdd(int entry, int value) {
-    if (table[entry] != 0) {
+    if (table[entry] != 0 && !isQueried(entry)) {
       return false;
     }
-    table[entry] = (value + 1) << ANSWER_BITS;
-    size++;
+    size += table[entry] == 0 ? 1 : 0;
+    table[entry] = (value + 1) << VALUE_SHIFT;
     return true;
+  }
+
+  /** Adds the values of the round's query, before any other. */
+  void addQueried(int[] values) {
+    reserve(values);
+    for (int value : values) {
+      int entry = findEntry(value);
+      tryAdd(entry, value);
+      table[entry] |= QUERIED_BIT;
+    }
+  }
+
+  boolean isQueried(int entry) {
+    return (table[entry] & QUERIED_BIT) != 0;
   }
 
   /** Sets the answer of an entry that has had none. */

@@ -59,7 +59,7 @@ final class PhoneExchange implements Round {
             session.link());
     fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines, lookup, revision);
     if (revision == Revision.EXTENDED) {
-      offers.excludeValues(fetcher.getQueriedValues());
+      fetcher.passQueried(offers::excludeQueried);
     }
   }
 
