@@ -66,7 +66,9 @@ public final class SaltedLookup {
       return slots[indexes.indexOf(index)];
     }
 
-    /** Returns the positions of the values that match {@code index}, and prefetches their copies. */
+    /**
+     * Returns the positions of the values that match {@code index}, and prefetches their copies.
+     */
     public int[] listPositions(CopyIndex index) {
       int[] indexSlots = getSlots(index);
       int[] positions = new int[indexSlots.length];

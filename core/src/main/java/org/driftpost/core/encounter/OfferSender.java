@@ -33,9 +33,7 @@ final class OfferSender {
 
   private static final int MEAN_COPY_BYTES = 150;
 
-  /**
-   * The entry of a candidate that is not offered, because it is gone, queried or the peer's.
-   */
+  /** The entry of a candidate that is not offered, because it is gone, queried or the peer's. */
   private static final int SKIPPED = -1;
 
   /**
@@ -97,7 +95,9 @@ final class OfferSender {
     padding = roundNumber == 0 && forwarding.getListing().isPadded();
   }
 
-  /** Keeps the {@code addresses} of an extended query, with its {@code values}, out of the offers. */
+  /**
+   * Keeps the {@code addresses} of an extended query, with its {@code values}, out of the offers.
+   */
   void excludeQueried(long[] addresses, int[] values) {
     queriedAddresses = addresses;
     entries.addQueried(values);
@@ -164,7 +164,8 @@ final class OfferSender {
           slots[i] == CopyIndex.ABSENT
               || getPeerCopies(selection.getLabel(position)).contains(slots[i])
               || (entries.isQueried(entry)
-                  && org.bouncycastle.util.Arrays.contains(queriedAddresses, selection.getAddresses()[position]));
+                  && org.bouncycastle.util.Arrays.contains(
+                      queriedAddresses, selection.getAddresses()[position]));
       candidateEntries[i] = skipped ? SKIPPED : entry;
       weights[i] = -1;
       if (!skipped && entries.tryAdd(entry, candidateValues[i])) {

@@ -53,7 +53,9 @@ final class OfferedEntries {
     return entry;
   }
 
-  /** Adds {@code value} at the result of {@link #findEntry}, and returns false if an offer has it. */
+  /**
+   * Adds {@code value} at the result of {@link #findEntry}, and returns false if an offer has it.
+   */
   boolean tryAdd(int entry, int value) {
     if (table[entry] != 0 && !isQueried(entry)) {
       return false;

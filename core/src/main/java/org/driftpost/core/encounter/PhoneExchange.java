@@ -129,12 +129,15 @@ final class PhoneExchange implements Round {
 
   /** Answers the wanted entries that {@code index} holds, and takes their weight. */
   private void mergeHeld(
-      CopyIndex index, SaltedLookup.Matches matches, Offer offer, byte[] codes, SlotSet peerCopies) {
+      CopyIndex index,
+      SaltedLookup.Matches matches,
+      Offer offer,
+      byte[] codes,
+      SlotSet peerCopies) {
     peerCopies.update();
     int[] slots = matches.getSlots(index);
     for (int i : matches.listPositions(index)) {
-      if (codes[i] == Offer.WANTED
-          && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
+      if (codes[i] == Offer.WANTED && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
         Share share = Share.decode(offer.shares()[i]);
         // The plain answer is the shorter one, and the peer already has a flag that it offers.
         boolean atRelay = forwarding.getShare(index, slots[i]).atRelay() && !share.atRelay();
