@@ -140,6 +140,9 @@ export function selectNoticeFields(conversation) {
 
 export function createContactNotices(contact) {
   const { condition } = contact;
+  if (condition === 'invitation_used' && contact.office) {
+    return createNotice('notice.card_rejected', contact, null);
+  }
   if (condition !== 'established') {
     return createNotice(`notice.${condition}`, contact, BUTTON_FACTORIES[condition](contact));
   }
