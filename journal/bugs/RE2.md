@@ -6,8 +6,8 @@
 
 **Cause.** A membership that only a lost disk has ended counts as overlapping every later one, since this disk may have sent the member later Bind facts. A worker who then joins that team needs an introduction, but an office's own facts marked no contact.
 
-**Fix.** A restored office's Bind in a team marks its worker.
+**Fix.** A restored office's Bind in a team marks all who have been in that team. Marking only its own worker, the first fix, left three of 90 further seeds failing: a departed member's Retire was as late for the newcomer.
 
-**Cost.** One more reconciliation of that worker.
+**Cost.** At a restored office, each such addition reconciles the team's present and former members.
 
-**Test.** Seed 90097 of `OfficeConvergenceTest.everyListedColleagueIsReachable`.
+**Test.** Seeds 90097 and 91033 of `OfficeConvergenceTest.everyListedColleagueIsReachable`.
