@@ -56,6 +56,31 @@ class CopyIndexPropertyTest {
   }
 
   @Test
+  void copyIsRecentWhileItIsAuthoredOrHeavyAndNotOftenHeld() {
+    CopyIndex index = new CopyIndex(1, /* holdsVaccines= */ false);
+    for (int slot = 0; slot < 3000; slot++) {
+      index.add(slot, 0, 0, 0, Envelope.FIRST_HOUR, slot == 5 ? CopyIndex.AUTHORED : 0);
+    }
+    for (int slot : new int[] {70, 71}) {
+      index.setWeight(slot, 1);
+    }
+    for (int slot : new int[] {5, 71}) {
+      index.setBackoff(slot, Attributes.MAX_BACKOFF);
+    }
+
+    assertThat(index.pollRecent(4096, 0).toArray())
+        .hasSize(514)
+        .startsWith(2999, 2998)
+        .endsWith(2488, 70, 5);
+    for (int round = 1; round < 30; round++) {
+      index.pollRecent(4096, 100L * round);
+    }
+    assertThat(index.pollRecent(4096, 0).toArray()).containsExactly(70, 5);
+    index.resetStayAttributes();
+    assertThat(index.pollRecent(4096, 0).toArray()).endsWith(71, 70, 5);
+  }
+
+  @Test
   void authoredBytesFollowTheOwnCountedCopies() {
     CopyIndex index = new CopyIndex(1, /* holdsVaccines= */ false);
     int authored = CopyIndex.COUNTED | CopyIndex.AUTHORED;
