@@ -28,7 +28,7 @@ The entries' checksums show where it starts, and confirm the repair. The width i
 A repair undoes nothing, so the node does not treat it as a restore: no channel is reset, and no message is marked. It still reports the damage, and the next commit rewrites the segment.
 
 - **When.** A checkpoint follows a commit that adds a contact, device, invitation, group or fact, or changes a contact or group, and precedes the deletion of each segment. A send does not wait for one, so a message in the last two segments may be uncovered.
-  A store without such a record, like most relays', keeps none.
+  A store without such a record, like most relays', kept none until [AL3](bugs/AL3.md).
 - **Crashes.** Two names alternate, and the old file goes only once the new one is synced. Recovery writes one before it deletes a retired segment.
 - **Erasure.** An old checkpoint and the remaining segments would give the XOR of an erased segment. So it is deleted with that segment, even if a full disk leaves no space for the next.
 - **Not covered by one parity:** two runs at once, and a missing file. The [second parity](#two-bad-sectors-and-the-latest-messages) covers the first.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.channel.api.Contact;
@@ -255,6 +256,31 @@ class StorageFaultTest {
     phone.restartAfterProcessKill();
 
     assertThat(phone.node.getStatus().currentZone()).isEqualTo(2);
+  }
+
+  @Test
+  void relayStartsAfterDamageToBothCopiesOfItsNetworkFile() throws IOException {
+    TestDevice relay = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
+    byte[] file = relay.node.getNetwork().encode();
+    relay.node.close();
+    int damagedCount = 0;
+    for (String name : relay.storage.listFiles()) {
+      byte[] bytes = new byte[name.endsWith(".log") ? (int) relay.storage.getSize(name) : 0];
+      relay.storage.read(name, 0, bytes, 0, bytes.length);
+      for (int start = 0; start + file.length <= bytes.length; start++) {
+        if (Arrays.equals(bytes, start, start + file.length, file, 0, file.length)) {
+          for (int offset = 0; offset < 16; offset++) {
+            relay.storage.corruptByte(name, start + offset);
+          }
+          damagedCount++;
+        }
+      }
+    }
+    assertThat(damagedCount).isEqualTo(2);
+
+    relay.restartAfterProcessKill();
+
+    assertThat(relay.node.getNetwork().encode()).isEqualTo(file);
   }
 
   @Test

@@ -86,14 +86,15 @@ public enum RecordType {
   /**
    * Returns whether other records refer to this one, and no peer can replace it. The {@link Parity}
    * then covers it from its commit. Packets rewrite a channel's record, so there it covers the
-   * version that {@code isNew}, from which a reset recovers.
+   * version that {@code isNew}, from which a reset recovers. The network file gives a relay a
+   * parity.
    */
   static boolean needsParity(int code, boolean isNew) {
     return code == CONTACT.code
         || code == GROUP_STATE.code
         || code == FACT.code
         || code == TEAM_FREEZE.code
-        || (isNew && (code == DEVICE.code || code == INVITATION.code));
+        || (isNew && (code == DEVICE.code || code == INVITATION.code || code == NETWORK.code));
   }
 
   /** Returns whether the record is a message, or exists only for one. */
