@@ -115,6 +115,7 @@ public final class LoadedNode implements EncounterHost {
     }
     keyring = new Keyring(records, network, role, platform.random());
     movement = new MovementTracker(network, role, records, clock, platform.clock());
+    movement.setPrivateTravel(preferences.privateTravel());
     restorePosition();
     copies =
         new CopyStore(
@@ -260,6 +261,7 @@ public final class LoadedNode implements EncounterHost {
       preferences = changed;
       usage.setLimits(changed.limits());
       policy.setPrivateTravel(changed.privateTravel());
+      movement.setPrivateTravel(changed.privateTravel());
     }
   }
 

@@ -19,11 +19,14 @@ final class MovementHistory {
   private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES + 3 * Long.BYTES + 1;
   private static final int VISIT_BYTES = Short.BYTES + Integer.BYTES;
 
-  /** A stay this long that includes a night is a relocation: a traveller moves on sooner. */
-  private static final int RELOCATION_SECONDS = 20 * HOUR_SECONDS;
-
   /** How long a zone stays the second receiving zone after a night there. */
   private static final int SECOND_ZONE_SECONDS = 3 * DAY_SECONDS;
+
+  /** The same after an arrival. It includes the next night, which then extends it. */
+  private static final int ARRIVAL_ZONE_SECONDS = DAY_SECONDS;
+
+  /** From the last night's hour. Most travellers go on after an earlier stop. */
+  private static final int MIN_ARRIVAL_OFFSET_SECONDS = 12 * HOUR_SECONDS;
 
   /** An entry into {@code zone}; the visit lasts until the next one starts. */
   record Visit(int zone, long startSeconds) {}
@@ -52,17 +55,12 @@ final class MovementHistory {
     if (nowSeconds < lastFixSeconds) {
       shiftTimes(nowSeconds - lastFixSeconds);
     }
-    boolean changed =
-        Math.floorDiv(nowSeconds - nightSeconds, DAY_SECONDS)
-            > Math.floorDiv(lastFixSeconds - nightSeconds, DAY_SECONDS);
+    boolean changed = lastFixSeconds < getLastNightSeconds(nowSeconds, nightSeconds);
     if (changed) {
       recordNight(getCurrentZone() == homeZone ? homeZone : zone, nowSeconds);
     }
     if (zone != getCurrentZone()) {
       visits.add(new Visit(zone, nowSeconds));
-      changed = true;
-    } else if (isRelocated(zone, nowSeconds)) {
-      setHomeZone(zone);
       changed = true;
     }
     lastFixSeconds = nowSeconds;
@@ -74,11 +72,24 @@ final class MovementHistory {
     return changed;
   }
 
-  private boolean isRelocated(int zone, long nowSeconds) {
-    return zone != homeZone
-        && zone != getStatedTripZone(nowSeconds)
-        && zone == lastNightZone
-        && nowSeconds - getArrivalSeconds() >= RELOCATION_SECONDS;
+  private static long getLastNightSeconds(long nowSeconds, int nightSeconds) {
+    return nowSeconds - Math.floorMod(nowSeconds - nightSeconds, DAY_SECONDS);
+  }
+
+  /** Returns whether it is late in the first day on which the node has visited its zone. */
+  boolean isLateOnFirstDay(long nowSeconds, int nightSeconds) {
+    long dayStartSeconds = getLastNightSeconds(nowSeconds, nightSeconds);
+    return nowSeconds >= dayStartSeconds + MIN_ARRIVAL_OFFSET_SECONDS
+        && visits.stream()
+            .noneMatch(
+                visit ->
+                    visit.zone() == getCurrentZone() && visit.startSeconds() < dayStartSeconds);
+  }
+
+  /** Makes the current zone the second one ahead of the first night there. */
+  void recordArrival(long nowSeconds) {
+    secondZone = getCurrentZone();
+    secondZoneUntilSeconds = nowSeconds + ARRIVAL_ZONE_SECONDS;
   }
 
   /** Keeps the visits' ages after the clock was set. */
@@ -117,7 +128,7 @@ final class MovementHistory {
     return nowSeconds < tripUntilSeconds ? tripZone : NO_ZONE;
   }
 
-  /** Returns the zone of a stated trip, or else of a recent night away from home. */
+  /** Returns the zone of a stated trip, or else of a recent arrival or night away from home. */
   int getSecondZone(long nowSeconds) {
     int zone = getStatedTripZone(nowSeconds);
     return zone == NO_ZONE && nowSeconds < secondZoneUntilSeconds ? secondZone : zone;
@@ -129,6 +140,11 @@ final class MovementHistory {
 
   int getHomeZone() {
     return homeZone;
+  }
+
+  /** Returns the home zone until a night has been recorded. */
+  int getLastNightZone() {
+    return lastNightZone == NO_ZONE ? homeZone : lastNightZone;
   }
 
   int getCurrentZone() {

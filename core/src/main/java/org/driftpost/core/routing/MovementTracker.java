@@ -30,6 +30,9 @@ public final class MovementTracker {
   /** A phone knows the sites only to the nearest kilometre. */
   private static final int NEAR_SITE_METRES = 1000;
 
+  /** Beyond a day's walk there and back, so most workers who stop this far away stay the night. */
+  private static final int ARRIVAL_METRES = 6000;
+
   private static final double DAY_MILLIS = 86_400_000;
 
   private final NetworkFile network;
@@ -43,6 +46,8 @@ public final class MovementTracker {
   private @Nullable Position position;
   private @Nullable Position site;
   private MotionTimer motion;
+  private StopDetector stops;
+  private boolean privateTravel;
   private boolean nearSite;
   private long nearSiteMillis;
   private boolean stationary;
@@ -65,6 +70,7 @@ public final class MovementTracker {
     routes = RouteTable.getShared(network.getZoneMap());
     stationary = role == Role.RELAY;
     motion = new MotionTimer(hostClock);
+    stops = new StopDetector(hostClock);
     bootSeconds = getBootSeconds();
     isBootTimeKnown = clock.isTrusted();
     nearSiteMillis = hostClock.getMonotonicMillis() - (long) DAY_MILLIS;
@@ -87,6 +93,7 @@ public final class MovementTracker {
     site = findSite(fix);
     nearSite = fix.getDistanceMetres(site) <= NEAR_SITE_METRES;
     motion.reset(0);
+    stops.recordFix(fix);
     netTravelMillis = 0;
     recordPresence(network.getZoneMap().findZone(site));
   }
@@ -135,6 +142,7 @@ public final class MovementTracker {
       site = isStored ? previous.site : null;
     }
     motion = previous.motion;
+    stops = previous.stops;
     netTravelMillis = previous.netTravelMillis;
   }
 
@@ -219,7 +227,12 @@ public final class MovementTracker {
     stationary = value || role == Role.RELAY;
   }
 
-  /** Lets a phone at rest, which gets no fixes, notice the nights that move its home. */
+  /** While set, only a night or a stated trip changes the zones that contacts are told. */
+  public void setPrivateTravel(boolean value) {
+    privateTravel = value;
+  }
+
+  /** Lets a phone at rest, which gets no fixes, notice its arrival and the nights. */
   public void runDueTasks() {
     if (stationary) {
       motion.reset(0);
@@ -277,7 +290,7 @@ public final class MovementTracker {
     return hasOneZone() ? 0 : history.getHomeZone();
   }
 
-  /** Returns the second receiving zone: a stated trip, a recent night, or {@link #NO_ZONE}. */
+  /** Returns the second receiving zone: a trip, an arrival, a night, or {@link #NO_ZONE}. */
   public int getTripZone() {
     int zone = history.getSecondZone(clock.getNowSeconds());
     return zone == getHomeZone() ? NO_ZONE : zone;
@@ -319,6 +332,28 @@ public final class MovementTracker {
     if (nearSite) {
       nearSiteMillis = hostClock.getMonotonicMillis();
     }
+    if (hasArrived()) {
+      history.recordArrival(clock.getNowSeconds());
+      storeHistory();
+    }
+  }
+
+  /** Returns whether the phone will probably spend the night in a zone that its contacts lack. */
+  private boolean hasArrived() {
+    Position stopSite = site;
+    return !privateTravel
+        && stopSite != null
+        && stops.isStopped()
+        && getHomeZone() != NO_ZONE
+        && getStatedTrip() == null
+        && !isInReceivingZone()
+        && history.isLateOnFirstDay(clock.getNowSeconds(), getNightSeconds())
+        && network.getZoneMap().getSites(history.getLastNightZone()).stream()
+            .allMatch(nightSite -> nightSite.getDistanceMetres(stopSite) >= ARRIVAL_METRES);
+  }
+
+  private int getNightSeconds() {
+    return network.getInt(Setting.NIGHT_HOUR_UTC) * Durations.HOUR_SECONDS;
   }
 
   private void recordZone(int zone) {
@@ -328,9 +363,8 @@ public final class MovementTracker {
     if (role == Role.RELAY && zone != history.getHomeZone()) {
       history = new MovementHistory();
     }
-    int nightSeconds = network.getInt(Setting.NIGHT_HOUR_UTC) * Durations.HOUR_SECONDS;
     boolean hasJumped = followClockJump();
-    if (history.recordFix(routes.resolveZone(zone), clock.getNowSeconds(), nightSeconds)
+    if (history.recordFix(routes.resolveZone(zone), clock.getNowSeconds(), getNightSeconds())
         || hasJumped) {
       storeHistory();
     }
