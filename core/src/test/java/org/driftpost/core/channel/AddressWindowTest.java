@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.crypto.Ed25519;
@@ -110,6 +111,35 @@ class AddressWindowTest extends GroupFixture {
     alice.restart();
 
     assertThat(alice.meetCarrier()).isEmpty();
+  }
+
+  @Test
+  void markerOfPendingEnvelopesHasTheWeightAndLengthOfAReceipt() {
+    sendBurst("bob", 20, TTL_SECONDS);
+
+    assertLatestMarker(Priority.CONTROL);
+  }
+
+  @Test
+  void onlyTheFirstMarkerAfterExpiredEnvelopesHasTheWeightOfAMessage() {
+    sendBurst("bob", 20, 60);
+    clock.advanceSeconds(HOUR_SECONDS);
+    alice.send("bob", "first");
+    assertLatestMarker(Priority.ORDINARY);
+
+    clock.advanceSeconds(3 * HOUR_SECONDS);
+    alice.send("bob", "second");
+    assertLatestMarker(Priority.CONTROL);
+
+    alice.restart();
+    assertLatestMarker(Priority.CONTROL);
+  }
+
+  private void assertLatestMarker(Priority expected) {
+    List<byte[]> envelopes = alice.meetCarrier();
+    assertThat(alice.priorities).last().isEqualTo(expected);
+    assertThat(envelopes.get(envelopes.size() - 1).length <= Envelope.MAX_CONTROL_BYTES)
+        .isEqualTo(expected == Priority.CONTROL);
   }
 
   @ParameterizedTest

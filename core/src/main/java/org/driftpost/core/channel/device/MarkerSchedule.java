@@ -60,6 +60,12 @@ public final class MarkerSchedule {
     return BURST_COUNT + elapsedSeconds / INTERVAL_SECONDS;
   }
 
+  /** Returns whether a new marker follows a restart, or one that leads to all used indexes. */
+  public boolean isRepeat(int usedCount) {
+    return hasSealedMarker()
+        && (sealedSeconds == 0 || usedCount <= CountMarker.getLookaheadEnd(statedCount));
+  }
+
   public boolean hasSealedMarker() {
     return sealedCount > 0;
   }

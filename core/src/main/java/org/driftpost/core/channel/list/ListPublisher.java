@@ -409,6 +409,7 @@ public record ListPublisher(
         new MarkerSender.Target(
             space -> zones.getDestinations(listHolderDevices(list)),
             space -> false,
+            space -> 0,
             () -> list.saveKey(key),
             key.signatureKey()));
   }

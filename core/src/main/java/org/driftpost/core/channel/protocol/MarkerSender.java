@@ -3,6 +3,7 @@ package org.driftpost.core.channel.protocol;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
@@ -40,12 +41,14 @@ public record MarkerSender(
    *
    * @param destinations the zones of a space's markers
    * @param isSettled whether the recipient needs nothing more from a space
+   * @param pendingCount how many envelopes of a space are known to await an answer
    * @param saver stages the chain, which has taken a marker's index
    * @param signatureKey the private key that signs those of a {@link SharedChannel}
    */
   public record Target(
       IntFunction<int[]> destinations,
       IntPredicate isSettled,
+      IntToLongFunction pendingCount,
       Runnable saver,
       byte @Nullable [] signatureKey) {}
 
@@ -63,6 +66,7 @@ public record MarkerSender(
                     ? new int[] {AddressSpace.getZone(space)}
                     : zones.getDestinations(channel),
             space -> isSettled(channel, space),
+            space -> countPendingEnvelopes(channel, space),
             () -> channels.save(channel),
             null);
     boolean isCurrent = true;
@@ -94,12 +98,21 @@ public record MarkerSender(
 
   /** Each restart would otherwise repeat the markers of the last three days. */
   private boolean isSettled(Channel channel, int space) {
-    Device device = channel.findDevice();
-    return device != null
+    return channel.findDevice() != null
         && AddressSpace.getEpoch(space) < Epochs.getEpoch(clock.getNowSeconds())
-        && transmissions.getAll(device).stream()
+        && countPendingEnvelopes(channel, space) == 0;
+  }
+
+  private long countPendingEnvelopes(Channel channel, int space) {
+    Device device = channel.findDevice();
+    return device == null
+        ? 0
+        : transmissions.getAll(device).stream()
+            .filter(transmission -> transmission.getEnvelopeEndSeconds() > clock.getNowSeconds())
             .flatMap(transmission -> transmission.addresses.stream())
-            .noneMatch(address -> address.space() == space);
+            .filter(address -> address.space() == space)
+            .distinct()
+            .count();
   }
 
   /** Returns whether all of the chain's markers are current. */
@@ -139,8 +152,13 @@ public record MarkerSender(
       return false;
     }
     int usedCount = chain.getCount(space);
-    int index =
-        chain.getMarkerSchedule(space).takeIndex(usedCount, isUrgent, clock.getNowSeconds());
+    MarkerSchedule schedule = chain.getMarkerSchedule(space);
+    // Such a marker matters only if carriers lose an earlier one, or a whole run of envelopes.
+    boolean isRedundant =
+        schedule.isRepeat(usedCount)
+            || usedCount - target.pendingCount().applyAsLong(space)
+                < CountMarker.MIN_LOOKAHEAD_COUNT;
+    int index = schedule.takeIndex(usedCount, isUrgent, clock.getNowSeconds());
     target.saver().run();
     int epoch = AddressSpace.getEpoch(space);
     byte[] signatureKey = target.signatureKey();
@@ -154,11 +172,13 @@ public record MarkerSender(
         sealer.sendShared(chain.keys, packet, 0, epoch, zone, index, Priority.ORDINARY);
       } else {
         int zoneSpace = AddressSpace.pack(epoch, zones.getSpaceZone(zone));
-        Sealer.Payload payload =
+        Priority priority =
+            isUrgent ? Priority.URGENT : isRedundant ? Priority.CONTROL : Priority.ORDINARY;
+        int sizeClass =
             isUrgent
-                ? new Sealer.Payload(List.of(packet), Sealer.URGENT_SIZE_CLASS, 0)
-                : new Sealer.Payload(packet, 0);
-        Priority priority = isUrgent ? Priority.URGENT : Priority.ORDINARY;
+                ? Sealer.URGENT_SIZE_CLASS
+                : Sealer.selectSizeClass(priority, packet.getEncodedBytes(0));
+        Sealer.Payload payload = new Sealer.Payload(List.of(packet), sizeClass, 0);
         sealer.sendAt(chain.keys, payload, zone, zoneSpace, index, priority);
       }
     }

@@ -66,7 +66,13 @@ public record Sealer(
   }
 
   static int selectSizeClass(Packet packet, int packetBytes) {
-    int minBytes = packet.kind() == Packet.Kind.RECEIPT ? 0 : Envelope.MAX_CONTROL_BYTES + 1;
+    boolean isReceipt = packet.kind() == Packet.Kind.RECEIPT;
+    return selectSizeClass(isReceipt ? Priority.CONTROL : Priority.ORDINARY, packetBytes);
+  }
+
+  /** Carriers know an envelope's priority only from its length. */
+  static int selectSizeClass(Priority priority, int packetBytes) {
+    int minBytes = priority == Priority.CONTROL ? 0 : Envelope.MAX_CONTROL_BYTES + 1;
     return Envelope.selectSizeClass(Math.max(minBytes, OVERHEAD_BYTES + packetBytes));
   }
 

@@ -15,7 +15,6 @@ import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.channel.wire.Zones;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.platform.RandomSource;
@@ -68,11 +67,9 @@ public record Transmitter(
     }
     Packet packet = packets.createReceipt(channel);
     boolean withReceipts = policy.sendsReceipts();
-    // Carriers know an envelope's priority only from its length.
-    int minBytes = priority == Priority.CONTROL ? 0 : Envelope.MAX_CONTROL_BYTES + 1;
     int sizeClass =
         Math.max(
-            Envelope.selectSizeClass(minBytes),
+            Sealer.selectSizeClass(priority, 0),
             packets.selectSizeClass(channel, 0, packet, withReceipts));
     Receipts.Filled filled =
         packets.fillPacket(channel, packet, Sealer.getCapacityBytes(sizeClass), withReceipts);
