@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.NetworkBuilder;
@@ -57,6 +58,114 @@ class ZoneUpdateTest extends EndpointPairFixture {
     exchangeEnvelopes(4);
     assertThat(bob.receiveTexts()).containsExactly("hello");
     assertChannelWorks();
+  }
+
+  @Test
+  void moveStartsASearchOnlyOnceAMessageIsPending() {
+    createRow(20, 0, 10);
+    alice.homeZone = 1;
+    bob.homeZone = 12;
+    alice.runDueTasks();
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    assertThat(takeDestinations(alice)).containsExactly(10);
+    alice.restart();
+
+    alice.send("bob", "hello");
+
+    assertThat(takeDestinations(alice)).containsExactlyInAnyOrder(8, 9, 10, 11, 12);
+    alice.send("bob", "again");
+    assertThat(takeDestinations(alice)).containsExactly(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4", "3, 8", "20, 12"})
+  void searchAfterAMoveGrowsWithThePendingMessages(int messageCount, int expectedZoneCount) {
+    createRow(20, 0, 10);
+    for (int index = 0; index < messageCount; index++) {
+      alice.send("bob", "text " + index);
+    }
+    alice.takeEnvelopes();
+
+    alice.homeZone = 1;
+
+    assertThat(takeDestinations(alice)).filteredOn(zone -> zone != 10).hasSize(expectedZoneCount);
+  }
+
+  @Test
+  void searchAfterAMoveSurroundsTheContactsTripZone() {
+    createRow(20, 0, 5);
+    bob.tripZone = 15;
+    exchangeEnvelopes(RECEIPT_HOURS);
+    alice.send("bob", "hello");
+    alice.takeEnvelopes();
+
+    alice.homeZone = 1;
+
+    assertThat(takeDestinations(alice)).contains(13, 14, 16, 17).doesNotContain(4, 6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 13", "40, 49"})
+  void firstTimedSearchIncludesDistantZonesOnlyAfterADistantMove(int home, int expectedZoneCount) {
+    createRow(60, 0, 10);
+    alice.homeZone = home;
+    alice.takeEnvelopes();
+
+    clock.advanceSeconds(3 * DAY_SECONDS);
+
+    assertThat(Set.copyOf(takeDestinations(alice))).hasSize(expectedZoneCount);
+  }
+
+  @Test
+  void contactWhoMovedFarFindsOneWhoMovedNearby() {
+    createRow(60, 0, 10);
+    alice.homeZone = 1;
+    bob.homeZone = 45;
+    exchangeEnvelopes(24);
+
+    alice.send("bob", "hello");
+    exchangeEnvelopes(52);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void contactsWhoAreBothOnTripsFindEachOther() {
+    alice.tripZone = 2;
+    bob.tripZone = 3;
+    alice.send("bob", "hello");
+
+    for (int hour = 0; hour < 2 * RECEIPT_HOURS; hour++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      bob.fetch(selectZone(alice.takeEnvelopes(), 3));
+      alice.fetch(selectZone(bob.takeEnvelopes(), 2));
+    }
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void tripZoneThatBecomesTheHomeIsAnnouncedAgainOnlyAfterTheTimeout() {
+    bob.tripZone = 2;
+    bob.runDueTasks();
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    assertThat(bob.takeEnvelopes()).hasSize(1);
+
+    bob.homeZone = 2;
+    bob.tripZone = -1;
+    bob.runDueTasks();
+    clock.advanceSeconds(20 * HOUR_SECONDS);
+    assertThat(bob.takeEnvelopes()).isEmpty();
+
+    exchangeEnvelopes(72);
+    alice.send("bob", "hello");
+    assertThat(takeDestinations(alice)).containsExactly(2);
+  }
+
+  private static List<Integer> takeDestinations(TestEndpoint endpoint) {
+    return endpoint.takeEnvelopes().stream()
+        .map(envelope -> Envelope.getZone(envelope, 0))
+        .toList();
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class ZoneState {
 
   private static final int HOME_UNCONFIRMED = 1;
   private static final int PEER_OUTDATED = 2;
+  private static final int SEARCH_DEFERRED = 4;
 
   int peer = Zones.UNKNOWN;
 
@@ -54,6 +55,9 @@ public final class ZoneState {
   long searchStartSeconds;
 
   int searchCount;
+
+  /** Whether the pending update is followed by a search as soon as an item is due. */
+  boolean isSearchDeferred;
 
   /** Whether the only search so far lacks the probe, or may have been erased unsent. Not stored. */
   boolean isFirstSearchErased;
@@ -101,6 +105,10 @@ public final class ZoneState {
 
   public boolean isFirstSearchErased() {
     return isFirstSearchErased;
+  }
+
+  public boolean isSearchDeferred() {
+    return isSearchDeferred;
   }
 
   public int getAnnounced() {
@@ -179,6 +187,7 @@ public final class ZoneState {
   public void cancelUpdate() {
     updateDueSeconds = Epochs.NEVER;
     isHomeUnconfirmed = false;
+    isSearchDeferred = false;
   }
 
   /** Returns whether the contact may address a zone after {@code epoch} that this node has left. */
@@ -189,6 +198,14 @@ public final class ZoneState {
   /** Returns whether the contact may know an earlier home of this node after {@code epoch}. */
   public boolean hasFormerHomeAfter(int epoch) {
     return formerHomeEpoch > epoch;
+  }
+
+  /** Returns the earlier homes of this node that the contact is not known to have dropped. */
+  public IntStream streamUnconfirmedHomes() {
+    return Arrays.stream(formerSpaces)
+        .filter(space -> AddressSpace.getEpoch(space) == UNLIMITED_EPOCH)
+        .map(AddressSpace::getZone)
+        .filter(zone -> zone != Zones.NONE);
   }
 
   /** Returns whether a contact that misses one of {@code ownZones} may state their digest too. */
@@ -227,7 +244,10 @@ public final class ZoneState {
         .putInt(announced)
         .putInt((int) updateDueSeconds)
         .put((byte) updateCount);
-    int flags = (isHomeUnconfirmed ? HOME_UNCONFIRMED : 0) | (isPeerOutdated ? PEER_OUTDATED : 0);
+    int flags =
+        (isHomeUnconfirmed ? HOME_UNCONFIRMED : 0)
+            | (isPeerOutdated ? PEER_OUTDATED : 0)
+            | (isSearchDeferred ? SEARCH_DEFERRED : 0);
     Fields.putVarints(
         output, flags, settledSeconds, searchStartSeconds, searchCount, formerHomeEpoch);
     Fields.putIntList(output, supersededZones);
@@ -243,6 +263,7 @@ public final class ZoneState {
     int flags = Fields.getVarint(input);
     isHomeUnconfirmed = (flags & HOME_UNCONFIRMED) != 0;
     isPeerOutdated = (flags & PEER_OUTDATED) != 0;
+    isSearchDeferred = (flags & SEARCH_DEFERRED) != 0;
     settledSeconds = Fields.getLongVarint(input);
     searchStartSeconds = Fields.getLongVarint(input);
     searchCount = Fields.getVarint(input);
@@ -290,6 +311,10 @@ public final class ZoneState {
     isFirstSearchErased = isErased;
   }
 
+  public void setSearchDeferred(boolean isDeferred) {
+    isSearchDeferred = isDeferred;
+  }
+
   public void countSearch() {
     searchCount++;
   }
@@ -304,6 +329,11 @@ public final class ZoneState {
     isHomeUnconfirmed |= isNewHome;
     updateCount = 0;
     updateDueSeconds = dueSeconds;
+  }
+
+  /** Continues the pending update, whose trip zone has become the home. */
+  public void markHomeUnconfirmed() {
+    isHomeUnconfirmed = true;
   }
 
   public void countUpdate(long nextDueSeconds) {

@@ -27,7 +27,10 @@ public record ContactSearch(
     Timeouts timeouts,
     ZoneResolver zones,
     NodeClock clock) {
-  /** The zones around the contact's last home that every search covers. */
+  /** A deferred search covers this many zones for each pending item, and as many more. */
+  private static final int ZONE_COUNT_PER_ITEM = 2;
+
+  /** The zones around the contact's last home that every other search covers. */
   private static final int NEARBY_ZONE_COUNT = 12;
 
   /** Each later search also covers this many of the other zones, in turn and the nearest first. */
@@ -44,6 +47,9 @@ public record ContactSearch(
 
   long getDueSeconds(Channel channel) {
     ZoneState state = channel.getZones();
+    if (isDeferredSearchDue(channel)) {
+      return 0;
+    }
     if (!awaitsAnswer(channel)) {
       return state.getSearchStartSeconds() == 0 ? Epochs.NEVER : 0;
     }
@@ -59,7 +65,9 @@ public record ContactSearch(
    */
   void runDueTask(Channel channel) {
     ZoneState state = channel.getZones();
-    if (!awaitsAnswer(channel)) {
+    if (isDeferredSearchDue(channel)) {
+      sendDeferredSearch(channel);
+    } else if (!awaitsAnswer(channel)) {
       state.endSearch(channel.getUnansweredSinceSeconds() == 0);
     } else if (state.getSearchStartSeconds() == 0
         || state.getSearchStartSeconds() > clock.getNowSeconds()) {
@@ -75,12 +83,55 @@ public record ContactSearch(
     }
   }
 
-  /** If both sides have moved, each one's packets go to a zone that the other has left. */
+  /**
+   * If both sides have moved, each one's packets go to a zone that the other has left. That harms
+   * only an item, whose sender then searches, so the search waits for one.
+   */
+  void handleNewZone(Channel channel) {
+    channel.getZones().setSearchDeferred(canSearch(channel));
+  }
+
+  /** Starts the timer of the wider searches. A handshake cannot wait for that timer. */
   void handleOwnMove(Channel channel) {
-    if (zones.tracksContacts() && carrier.receivesEnvelopes()) {
-      channel.getZones().endSearch(true);
-      sendSearch(channel, false);
+    if (!zones.tracksContacts() || !carrier.receivesEnvelopes()) {
+      return;
     }
+    ZoneState state = channel.getZones();
+    state.endSearch(true);
+    if (isSessionUncertain(channel)) {
+      state.setSearchDeferred(false);
+      sendSearch(channel, false);
+    } else {
+      state.countSearch();
+      state.postponeSearch(clock.getNowSeconds());
+    }
+  }
+
+  private boolean isDeferredSearchDue(Channel channel) {
+    return channel.getZones().isSearchDeferred()
+        && (dispatcher.hasItem(channel) || hasCoveredItem(channel));
+  }
+
+  private void sendDeferredSearch(Channel channel) {
+    channel.getZones().setSearchDeferred(false);
+    if (hasSearchSpace()) {
+      Device device = channel.findDevice();
+      int itemCount = device == null ? 0 : dispatcher.transmissions().getAll(device).size();
+      int zoneCount = ZONE_COUNT_PER_ITEM * (1 + Math.max(1, itemCount));
+      int peerZones = channel.getZones().getPeer();
+      int[] nearest =
+          Arrays.stream(zones.listByDistance(zones.getDestinations(channel)[0]))
+              .filter(zone -> !Zones.covers(peerZones, zone))
+              .limit(Math.min(NEARBY_ZONE_COUNT, zoneCount))
+              .toArray();
+      transmitter.sendSearch(channel, nearest);
+    }
+  }
+
+  private boolean canSearch(Channel channel) {
+    return zones.tracksContacts()
+        && carrier.receivesEnvelopes()
+        && Zones.getHome(channel.getZones().getPeer()) != Zones.NONE;
   }
 
   private void sendSearch(Channel channel, boolean includesHome) {
@@ -90,11 +141,33 @@ public record ContactSearch(
       if (state.isPeerOutdated() && state.getSearchCount() == 0) {
         state.countSearch();
       }
-    } else if (transmitter.sendSearch(
-        channel, selectDestinations(channel, includesHome, state.getSearchCount()))) {
-      state.countSearch();
+    } else {
+      int searchIndex = state.getSearchCount() - (hasMovedNearby(channel) ? 1 : 0);
+      if (transmitter.sendSearch(channel, selectDestinations(channel, includesHome, searchIndex))) {
+        state.countSearch();
+      }
     }
     state.postponeSearch(clock.getNowSeconds());
+  }
+
+  /** A contact that has moved far then finds this node, so the distant zones can wait. */
+  private boolean hasMovedNearby(Channel channel) {
+    ZoneState state = channel.getZones();
+    int home = Zones.getHome(state.getAnnounced());
+    return state.isHomeUnconfirmed()
+        && !isSessionUncertain(channel)
+        && state
+            .streamUnconfirmedHomes()
+            .allMatch(
+                former ->
+                    Arrays.stream(zones.listByDistance(former))
+                        .limit(1 + NEARBY_ZONE_COUNT)
+                        .anyMatch(zone -> zone == home));
+  }
+
+  /** The contact may not know that it has a channel to search on. */
+  private static boolean isSessionUncertain(Channel channel) {
+    return channel.getZones().isPeerOutdated() || !channel.getSession().getHandshakes().isEmpty();
   }
 
   private boolean hasSearchSpace() {
@@ -128,10 +201,7 @@ public record ContactSearch(
     boolean isUnanswered =
         channel.getUnansweredSinceSeconds() != 0
             && (channel.getZones().getSearchCount() == 0 || dispatcher.hasItem(channel));
-    return zones.tracksContacts()
-        && carrier.receivesEnvelopes()
-        && Zones.getHome(channel.getZones().getPeer()) != Zones.NONE
-        && (isUnanswered || mayHaveMissedAMove(channel));
+    return canSearch(channel) && (isUnanswered || mayHaveMissedAMove(channel));
   }
 
   private static boolean mayHaveMissedAMove(Channel channel) {
@@ -168,6 +238,10 @@ public record ContactSearch(
       return dispatcher.hasItem(channel, transmission -> transmission.isPrivate);
     }
     return dispatcher.hasItem(channel, transmission -> transmission.item.kind().isMessage())
-        || (channel instanceof Device device && traffics.hasCoveredItem(device));
+        || hasCoveredItem(channel);
+  }
+
+  private boolean hasCoveredItem(Channel channel) {
+    return channel instanceof Device device && traffics.hasCoveredItem(device);
   }
 }

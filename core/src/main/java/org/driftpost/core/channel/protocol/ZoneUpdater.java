@@ -48,12 +48,19 @@ public record ZoneUpdater(
     boolean isConfirmed =
         !state.isUpdatePending() && channel.getSession().getHandshakes().isEmpty();
     boolean isNewHome = hasMoved(channel, ownZones) && !(isConfirmed && isCovered);
+    // The envelopes that name the new home as a trip zone are still under way.
+    boolean isAnnounced = isCovered && state.isUpdatePending() && state.getUpdateCount() > 0;
     state.announceZones(ownZones, clock.getNowSeconds());
-    if (isNewHome || !isCovered) {
+    if (isNewHome && isAnnounced) {
+      state.markHomeUnconfirmed();
+    } else if (isNewHome || !isCovered) {
       state.startUpdate(timeouts.drawDelayedSeconds(0, MAX_UPDATE_DELAY_FACTOR), isNewHome);
     } else if (!state.isHomeUnconfirmed()) {
       // That a trip has ended can wait for the next packet.
       state.cancelUpdate();
+    }
+    if (!isCovered) {
+      search.handleNewZone(channel);
     }
     if (isNewHome) {
       search.handleOwnMove(channel);
