@@ -73,7 +73,7 @@ final class MovementHistory {
   }
 
   private static long getLastNightSeconds(long nowSeconds, int nightSeconds) {
-    return nowSeconds - Math.floorMod(nowSeconds - nightSeconds, DAY_SECONDS);
+    return nowSeconds - Math.floorMod(nowSeconds - nightSeconds, (long) DAY_SECONDS);
   }
 
   /** Returns whether it is late in the first day on which the node has visited its zone. */
