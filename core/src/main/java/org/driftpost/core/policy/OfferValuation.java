@@ -3,7 +3,6 @@ package org.driftpost.core.policy;
 import org.driftpost.core.carry.Attributes;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
-import org.driftpost.core.carry.Weight;
 import org.driftpost.core.envelope.Envelope;
 
 /** What each copy is worth to the peer of one round, and whether that exceeds the link's price. */
@@ -66,16 +65,6 @@ final class OfferValuation {
           (utilities.getUtility(zone) + relayUtility) * own.getGiverFactor(zone);
       holderFactors[2 * zone + 1] = utilities.getUtility(zone) * own.getGiverFactor(zone);
     }
-  }
-
-  /** Returns, by destination, a weight code that every copy with a positive rank exceeds. */
-  int[] getMinWeightCodes() {
-    int[] codes = new int[valuation.getZoneCount()];
-    for (int zone = 0; zone < codes.length; zone++) {
-      float maxUtility = holderFactors[2 * zone];
-      codes[zone] = Weight.encode(valuation.findMinWeight(zone, getPrice(zone) / maxUtility)) - 1;
-    }
-    return codes;
   }
 
   float getMinPrice() {
