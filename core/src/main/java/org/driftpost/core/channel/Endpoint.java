@@ -446,6 +446,17 @@ public final class Endpoint {
     return isAccepted;
   }
 
+  /**
+   * Returns the index of the first of {@code candidates}, from {@code start}, at which {@link
+   * #acceptEnvelope} may accept an envelope, or else the length. An accepted one may add addresses.
+   */
+  public int findFirstExpected(long[] candidates, int start) {
+    reconciler.runDeferredTasks();
+    return reconciler.isReady()
+        ? addresses.findFirstCandidate(candidates, start)
+        : candidates.length;
+  }
+
   /** Stages that a copy of this node's envelope at {@code address} leaves, or may have left. */
   public void handleEnvelopeSent(long address) {
     dispatcher.handleEnvelopeSent(address);

@@ -78,8 +78,13 @@ final class HandoffReceiver {
     Arrays.setAll(addresses, item -> Envelope.getAddress(batch.buffer(), batch.offsets()[item]));
     node.copies().prefetchAddresses(addresses);
 
-    for (int item = 0; item < batch.offsets().length; item++) {
-      node.receiver().deliverIfOwn(batch.buffer(), batch.offsets()[item]);
+    // Nearly all are for others, and a loop of lookups alone overlaps their cache misses.
+    int expectedItem = node.endpoint().findFirstExpected(addresses, 0);
+    for (int item = 0; item < addresses.length; item++) {
+      if (item == expectedItem) {
+        node.receiver().deliverIfOwn(batch.buffer(), batch.offsets()[item]);
+        expectedItem = node.endpoint().findFirstExpected(addresses, item + 1);
+      }
       storeCopy(batch, item, forwarding);
     }
     reportDeclined();

@@ -25,6 +25,7 @@ final class AddressIndex {
   private static final int MAX_FILTER_WORD_COUNT = 1 << 14;
 
   private static final double MAX_LOAD_FACTOR = 0.85;
+  private static final int NO_SLOT = -1;
 
   /**
    * A slot is 0, or a run's number plus 1 in {@code runMask} and address bits above it. Every
@@ -42,6 +43,22 @@ final class AddressIndex {
 
     int getNextSlot(int slot) {
       return slot + 1 == slots.length ? 0 : slot + 1;
+    }
+
+    int findFirstMatch(long address) {
+      return (filter[getFilterWord(address)] >>> address & 1) == 0
+          ? NO_SLOT
+          : findMatch(address, getSlot(address));
+    }
+
+    /** Returns the first slot from {@code start} with the bits of {@code address}, if any. */
+    int findMatch(long address, int start) {
+      for (int slot = start; slots[slot] != 0; slot = getNextSlot(slot)) {
+        if (((slots[slot] ^ (int) address) & ~runMask) == 0) {
+          return slot;
+        }
+      }
+      return NO_SLOT;
     }
   }
 
@@ -128,20 +145,26 @@ final class AddressIndex {
   /** Returns null unless {@code address} was added, and is outstanding. */
   @Nullable Match find(long address) {
     for (Table table : tables) {
-      if ((table.filter[table.getFilterWord(address)] >>> address & 1) == 0) {
-        continue;
-      }
-      int[] slots = table.slots;
-      for (int slot = table.getSlot(address); slots[slot] != 0; slot = table.getNextSlot(slot)) {
-        if (((slots[slot] ^ (int) address) & ~table.runMask) == 0) {
-          Match match = findInRun((slots[slot] & table.runMask) - 1, address);
-          if (match != null) {
-            return match;
-          }
+      for (int slot = table.findFirstMatch(address);
+          slot != NO_SLOT;
+          slot = table.findMatch(address, table.getNextSlot(slot))) {
+        Match match = findInRun((table.slots[slot] & table.runMask) - 1, address);
+        if (match != null) {
+          return match;
         }
       }
     }
     return null;
+  }
+
+  /** Returns false if {@link #find} would return null without deriving an address. */
+  boolean mayContain(long address) {
+    for (Table table : tables) {
+      if (table.findFirstMatch(address) != NO_SLOT) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable Match findInRun(int runNumber, long address) {

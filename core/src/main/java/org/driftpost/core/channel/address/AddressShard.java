@@ -449,6 +449,15 @@ final class AddressShard {
     return addressIndex.find(address);
   }
 
+  /** Returns the first index of the range whose address {@link #find} may find, or {@code end}. */
+  int findFirstCandidate(long[] addresses, int start, int end) {
+    int index = start;
+    while (index < end && !addressIndex.mayContain(addresses[index])) {
+      index++;
+    }
+    return index;
+  }
+
   void markHandled(ReceiveWindow window, int index, long envelopeHash) {
     boolean wasCrowded = window.isCrowded();
     window.markHandled(envelopeHash, index);

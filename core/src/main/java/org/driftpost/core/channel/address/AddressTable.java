@@ -121,6 +121,16 @@ public final class AddressTable {
     return match;
   }
 
+  /** Returns the first index from {@code start} whose address may be outstanding, or the length. */
+  public int findFirstCandidate(long[] addresses, int start) {
+    updateRankings();
+    int end = addresses.length;
+    for (AddressShard shard : shards) {
+      end = shard.findFirstCandidate(addresses, start, end);
+    }
+    return end;
+  }
+
   /** Records an envelope at an address that stays outstanding. */
   public void markHandled(ReceiveWindow window, int index, long envelopeHash) {
     getShard(window).markHandled(window, index, envelopeHash);
