@@ -1,5 +1,6 @@
 package org.driftpost.core.carry;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.nio.Buffer;
 import java.nio.BufferUnderflowException;
@@ -49,9 +50,6 @@ final class CacheState {
 
   /** A {@link StateRun}, the size that its segment had, and whether a stay has ended since. */
   private record Run(ByteBuffer entries, int segmentBytes, boolean earlierStay) {}
-
-  /** For each of {@code slots}, its location and its attributes in the saved layout. */
-  private record UnsavedEntries(int[] slots, int[] locations, int[] attributes) {}
 
   /** The entries of one segment, and how much of the segment they cover. */
   private static final class SavedSegment {
@@ -115,11 +113,13 @@ final class CacheState {
         runs[segment.slot].countEntry(CacheLog.getOffset(segment.releasedLocations.get(i)), DEAD);
       }
     }
-    List<UnsavedEntries> unsaved = new ArrayList<>();
+    List<IntArrayList> unsavedSlots = new ArrayList<>();
     int countedCount = 0;
-    for (int i = 0; i < indexes.size(); i++) {
-      unsaved.add(takeUnsavedEntries(indexes.get(i), i % 2 == 0 ? 0 : PRIVATE_BIT));
-      countedCount += countEntries(unsaved.get(i), runs);
+    for (CopyIndex index : indexes) {
+      IntArrayList slots = index.unsavedSlots.listSlots();
+      index.unsavedSlots.clear();
+      unsavedSlots.add(slots);
+      countedCount += countEntries(index, slots, runs);
     }
     int entryCount = log.getSegments().stream().mapToInt(s -> runs[s.slot].getEntryCount()).sum();
     int savedBytes = log.getSegments().stream().mapToInt(s -> runs[s.slot].getSavedBytes()).sum();
@@ -145,7 +145,8 @@ final class CacheState {
       }
     }
     for (int i = 0; i < indexes.size(); i++) {
-      putEntries(indexes.get(i), unsaved.get(i), runs, output, countedOutput);
+      int labelBit = i % 2 == 0 ? 0 : PRIVATE_BIT;
+      putEntries(indexes.get(i), unsavedSlots.get(i), labelBit, runs, output, countedOutput);
       output.putChar((char) ((indexes.get(i).getSize() + SIZE_UNIT_COUNT - 1) / SIZE_UNIT_COUNT));
     }
     return new StateLog.Output(output, savedBytes);
@@ -212,36 +213,17 @@ final class CacheState {
     index.setHint(slot, attributes >>> HINT_SHIFT & CopyIndex.NO_HINT);
   }
 
-  /** Marks the entries as saved. The loop has no branch on them, so its cache misses overlap. */
-  private static UnsavedEntries takeUnsavedEntries(CopyIndex index, int labelBit) {
-    int[] slots = index.unsavedSlots.listSlots().buffer;
-    index.unsavedSlots.clear();
-    int[] locations = new int[slots.length];
-    int[] attributes = new int[slots.length];
-    for (int i = 0; i < slots.length; i++) {
-      long word = index.getAttributes(slots[i]);
-      locations[i] = index.getLocation(slots[i]);
-      attributes[i] =
-          Attributes.getBackoff(word) << BACKOFF_SHIFT
-              | (index.isAcknowledged(slots[i]) ? ACKNOWLEDGED_BIT : 0)
-              | Attributes.getPackedWeight(word) << WEIGHT_SHIFT
-              | Attributes.getHint(word) << HINT_SHIFT
-              | labelBit
-              | Attributes.getFlags(word);
-    }
-    return new UnsavedEntries(slots, locations, attributes);
-  }
-
   /** Counts each cache copy in the run of its segment, and returns the number of the others. */
-  private static int countEntries(UnsavedEntries entries, StateRun[] runs) {
+  private static int countEntries(CopyIndex index, IntArrayList slots, StateRun[] runs) {
     int countedCount = 0;
-    for (int i = 0; i < entries.slots.length; i++) {
-      int location = entries.locations[i];
-      if ((entries.attributes[i] & CopyIndex.COUNTED) != 0) {
+    for (int i = 0; i < slots.size(); i++) {
+      int slot = slots.buffer[i];
+      int flags = getSavedFlags(index, slot);
+      int location = index.getLocation(slot);
+      if ((flags & CopyIndex.COUNTED) != 0) {
         countedCount++;
       } else {
-        runs[CacheLog.getSegmentSlot(location)].countEntry(
-            CacheLog.getOffset(location), entries.attributes[i]);
+        runs[CacheLog.getSegmentSlot(location)].countEntry(CacheLog.getOffset(location), flags);
       }
     }
     return countedCount;
@@ -249,22 +231,31 @@ final class CacheState {
 
   private static void putEntries(
       CopyIndex index,
-      UnsavedEntries entries,
+      IntArrayList slots,
+      int labelBit,
       StateRun[] runs,
       ByteBuffer output,
       ByteBuffer countedOutput) {
-    for (int i = 0; i < entries.slots.length; i++) {
-      int location = entries.locations[i];
-      int attributes = entries.attributes[i];
+    for (int i = 0; i < slots.size(); i++) {
+      int slot = slots.buffer[i];
+      int location = index.getLocation(slot);
+      int attributes =
+          index.getPackedWeight(slot) << WEIGHT_SHIFT
+              | index.getHint(slot) << HINT_SHIFT
+              | labelBit
+              | getSavedFlags(index, slot);
       if ((attributes & CopyIndex.COUNTED) != 0) {
-        countedOutput
-            .putLong(getCountedKey(location, index.getAddress(entries.slots[i])))
-            .putInt(attributes & ~(Attributes.MAX_BACKOFF << BACKOFF_SHIFT));
+        countedOutput.putLong(getCountedKey(location, index.getAddress(slot))).putInt(attributes);
       } else {
+        attributes |= index.getBackoff(slot) << BACKOFF_SHIFT;
         runs[CacheLog.getSegmentSlot(location)].putEntry(
             output, CacheLog.getOffset(location), attributes);
       }
     }
+  }
+
+  private static int getSavedFlags(CopyIndex index, int slot) {
+    return (index.isAcknowledged(slot) ? ACKNOWLEDGED_BIT : 0) | index.getFlags(slot);
   }
 
   private void decodeBatch(ByteBuffer input, boolean earlierStay) {

@@ -41,11 +41,15 @@ enum Aead {
 
   /** Returns the plaintext, or null if the input is not authentic. */
   byte @Nullable [] open(byte[] key, byte[] nonce, byte[] associatedData, ByteBuffer input) {
-    if (input.remaining() < TAG_BYTES) {
-      return null;
-    }
-    byte[] output = new byte[input.remaining() - TAG_BYTES];
-    return tryProcess(false, key, nonce, associatedData, input, output) ? output : null;
+    byte[] output = new byte[Math.max(0, input.remaining() - TAG_BYTES)];
+    return tryOpenInto(key, nonce, associatedData, input, output) ? output : null;
+  }
+
+  /** Writes the plaintext to the start of {@code output}; returns whether it is authentic. */
+  boolean tryOpenInto(
+      byte[] key, byte[] nonce, byte[] associatedData, ByteBuffer input, byte[] output) {
+    return input.remaining() >= TAG_BYTES
+        && tryProcess(false, key, nonce, associatedData, input, output);
   }
 
   private boolean tryProcess(

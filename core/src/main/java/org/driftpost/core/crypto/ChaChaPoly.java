@@ -30,6 +30,13 @@ public final class ChaChaPoly {
         key, encodeNonce(nonce), associatedData, ByteBuffer.wrap(buffer, offset, length));
   }
 
+  /** As {@link #open}, to the start of {@code output}, which is meaningless after false. */
+  public static boolean tryOpenInto(
+      byte[] key, long nonce, byte[] associatedData, ByteBuffer ciphertext, byte[] output) {
+    return Aead.CHACHA20_POLY1305.tryOpenInto(
+        key, encodeNonce(nonce), associatedData, ciphertext, output);
+  }
+
   private static byte[] encodeNonce(long nonce) {
     byte[] bytes = new byte[Aead.NONCE_BYTES];
     Pack.longToLittleEndian(nonce, bytes, Aead.NONCE_BYTES - Long.BYTES);

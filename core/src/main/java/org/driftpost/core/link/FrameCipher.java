@@ -1,5 +1,6 @@
 package org.driftpost.core.link;
 
+import java.nio.ByteBuffer;
 import org.bouncycastle.crypto.macs.SipHash;
 import org.bouncycastle.crypto.params.KeyParameter;
 import org.bouncycastle.util.Bytes;
@@ -25,6 +26,7 @@ final class FrameCipher {
   private final SipHash sendMask;
   private final SipHash receiveMask;
   private byte[] sealed = {};
+  private byte[] plaintext = {};
   private long nextSendNumber;
   private long largestReceivedNumber = -1;
 
@@ -51,7 +53,10 @@ final class FrameCipher {
     return length;
   }
 
-  /** Returns the plaintext, or null if the frame is not authentic, repeated or too old. */
+  /**
+   * Returns a reused array that starts with the plaintext, or null if the frame is not authentic,
+   * repeated or too old.
+   */
   byte @Nullable [] open(byte[] frame, int length) {
     if (length <= OVERHEAD_BYTES) {
       return null;
@@ -62,9 +67,11 @@ final class FrameCipher {
     if (number < 0 || (age >= 0 && (receivedBitmap >>> age & 1) != 0)) {
       return null;
     }
-    byte[] plaintext =
-        ChaChaPoly.open(receiveKey, number, NO_ASSOCIATED_DATA, frame, 1, length - 1);
-    if (plaintext == null) {
+    if (plaintext.length < length - OVERHEAD_BYTES) {
+      plaintext = new byte[length - OVERHEAD_BYTES];
+    }
+    ByteBuffer ciphertext = ByteBuffer.wrap(frame, 1, length - 1);
+    if (!ChaChaPoly.tryOpenInto(receiveKey, number, NO_ASSOCIATED_DATA, ciphertext, plaintext)) {
       return null;
     }
     if (age >= 0) {

@@ -21,10 +21,10 @@ public final class Link {
     /** Called once, before any record. {@code initiator} is true on exactly one side. */
     void handleEstablished(byte[] handshakeHash, boolean initiator);
 
-    /** Receives the peer's next record. The buffer is valid only during the call. */
+    /** Receives the peer's next record. The link does not use the buffer again. */
     void handleRecord(byte[] buffer, int offset, int length);
 
-    /** Returns the next record to send, or null. Called only when a frame has space for it. */
+    /** Returns the next record, which must not change, or null. Called when a frame has space. */
     byte @Nullable [] pollRecord();
   }
 
@@ -76,7 +76,7 @@ public final class Link {
     // peer.
     ReliableStream current = transport == null ? establishTransport(cipher) : transport;
     closed =
-        !current.handlePlaintext(plaintext, cipher.getLargestReceivedNumber() > previousLargest);
+        !current.handlePlaintext(plaintext, length - FrameCipher.OVERHEAD_BYTES, cipher.getLargestReceivedNumber() > previousLargest);
     probeDue &= current.isAwaitingAck();
     return true;
   }

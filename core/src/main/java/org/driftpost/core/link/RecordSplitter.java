@@ -1,8 +1,9 @@
 package org.driftpost.core.link;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Splits the received stream into records. Only a record that spans segments is copied. */
+/** Splits the received stream into records, each in an array of its own. */
 final class RecordSplitter {
   private static final int NONE = -1;
 
@@ -15,13 +16,13 @@ final class RecordSplitter {
     this.handler = handler;
   }
 
-  /** Reads {@code segment} from {@code start}. Returns false at a record that is too long. */
-  boolean read(byte[] segment, int start) {
+  /** Reads a range of {@code segment}. Returns false at a record that is too long. */
+  boolean read(byte[] segment, int start, int end) {
     int position = start;
-    while (position < segment.length) {
+    while (position < end) {
       byte[] record = partialRecord;
       if (record != null) {
-        int count = Math.min(record.length - filledBytes, segment.length - position);
+        int count = Math.min(record.length - filledBytes, end - position);
         System.arraycopy(segment, position, record, filledBytes, count);
         position += count;
         filledBytes += count;
@@ -42,8 +43,8 @@ final class RecordSplitter {
       if (length > Link.MAX_RECORD_BYTES) {
         return false;
       }
-      if (length <= segment.length - position) {
-        handler.handleRecord(segment, position, length);
+      if (length <= end - position) {
+        handler.handleRecord(Arrays.copyOfRange(segment, position, position + length), 0, length);
         position += length;
       } else {
         partialRecord = new byte[length];

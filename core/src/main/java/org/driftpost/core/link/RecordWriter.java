@@ -1,5 +1,6 @@
 package org.driftpost.core.link;
 
+import java.util.Iterator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,20 +33,42 @@ final class RecordWriter {
       if (current == null) {
         break;
       }
-      if (position < 0) {
-        int prefixByte =
-            position == -2 ? FrameFormat.LONG_RECORD | current.length >> 8 : current.length;
-        buffer[end++] = (byte) prefixByte;
-        position++;
-      } else {
-        int count = Math.min(limit - end, current.length - position);
-        System.arraycopy(current, position, buffer, end, count);
-        position += count;
-        end += count;
-      }
+      int count = copyPart(current, position, buffer, end, limit - end);
+      position += count;
+      end += count;
       record = position == current.length ? null : current;
     }
     return end;
+  }
+
+  /** Copies {@code length} unacknowledged bytes at {@code offset} of the stream to {@code start}. */
+  void rewrite(long offset, byte[] buffer, int start, int length) {
+    long bodyOffset = unacknowledgedOffset;
+    int copied = 0;
+    for (Iterator<byte[]> records = unacknowledgedRecords.iterator(); copied < length; ) {
+      byte[] current = records.next();
+      bodyOffset += getPrefixBytes(current);
+      int from = (int) (offset + copied - bodyOffset);
+      if (from < current.length) {
+        copied += copyPart(current, from, buffer, start + copied, length - copied);
+      }
+      bodyOffset += current.length;
+    }
+  }
+
+  /**
+   * Copies at most {@code maxCount} bytes of {@code source} to {@code start}, and returns their
+   * number. {@code from} is negative inside the length prefix.
+   */
+  private static int copyPart(byte[] source, int from, byte[] buffer, int start, int maxCount) {
+    int count = Math.min(maxCount, source.length - from);
+    int prefixCount = Math.min(count, Math.max(0, -from));
+    for (int i = 0; i < prefixCount; i++) {
+      buffer[start + i] =
+          (byte) (from + i == -2 ? FrameFormat.LONG_RECORD | source.length >> 8 : source.length);
+    }
+    System.arraycopy(source, Math.max(0, from), buffer, start + prefixCount, count - prefixCount);
+    return count;
   }
 
   boolean hasPartialRecord() {

@@ -28,18 +28,18 @@ final class ReliableStream {
   }
 
   /**
-   * Returns false if the plaintext breaks the format.
+   * Returns false if the first {@code length} bytes of {@code plaintext} break the format.
    *
    * @param newest whether no later frame has arrived. An overtaken acknowledgment is out of date.
    */
-  boolean handlePlaintext(byte[] plaintext, boolean newest) {
+  boolean handlePlaintext(byte[] plaintext, int length, boolean newest) {
     int ackBytes = FrameFormat.getAckBytes((plaintext[0] & 0xff) >> FrameFormat.ACK_BITS);
-    if (ackBytes > plaintext.length
+    if (ackBytes > length
         || (newest && !sendWindow.handleAck(plaintext, cipher.getNextSendNumber()))) {
       return false;
     }
     writer.releaseRecords(sendWindow.getAcknowledgedBytes());
-    return ackBytes == plaintext.length || receiveWindow.handleSegment(plaintext, ackBytes);
+    return ackBytes == length || receiveWindow.handleSegment(plaintext, ackBytes, length);
   }
 
   /** Writes a lost segment, a new one, or else an empty one if {@code probeDue}; or returns 0. */
@@ -51,7 +51,7 @@ final class ReliableStream {
     int start = headerIndex + 1;
     int end = sendWindow.isFull() ? start : writer.write(frame, start, maxPlaintextBytes);
     if (end > start) {
-      long sequence = sendWindow.addSegment(frame, start, end, cipher.getNextSendNumber());
+      long sequence = sendWindow.addSegment(end - start, cipher.getNextSendNumber());
       frame[headerIndex] = encodeSegmentHeader(sequence, probeDue);
     } else if (probeDue) {
       frame[headerIndex] = (byte) ACK_REQUEST;
@@ -63,17 +63,18 @@ final class ReliableStream {
 
   private int writeRetransmission(byte[] frame, boolean probeDue) {
     long sequence = sendWindow.takeLostSequence(cipher.getNextSendNumber());
-    byte[] segment = sendWindow.getSegment(sequence);
+    long offset = sendWindow.getOffset(sequence);
+    int length = (int) (sendWindow.getOffset(sequence + 1) - offset);
     int headerIndex = receiveWindow.getAckBytes();
-    if (headerIndex + 1 + segment.length <= maxPlaintextBytes) {
+    if (headerIndex + 1 + length <= maxPlaintextBytes) {
       receiveWindow.writeAck(frame, cipher.getLargestReceivedNumber());
     } else {
       receiveWindow.writeCumulativeAck(frame);
       headerIndex = 1;
     }
     frame[headerIndex] = encodeSegmentHeader(sequence, probeDue);
-    System.arraycopy(segment, 0, frame, headerIndex + 1, segment.length);
-    return cipher.seal(frame, headerIndex + 1 + segment.length);
+    writer.rewrite(offset, frame, headerIndex + 1, length);
+    return cipher.seal(frame, headerIndex + 1 + length);
   }
 
   /** Requests an acknowledgment on the last frame of a burst, and within it on a fast link. */

@@ -32,9 +32,9 @@ final class ReorderBuffer {
   }
 
   /** Handles the segment whose header is at {@code start}. Returns false if it is invalid. */
-  boolean handleSegment(byte[] plaintext, int start) {
+  boolean handleSegment(byte[] plaintext, int start, int end) {
     ackDue |= (plaintext[start] & FrameFormat.ACK_REQUEST) != 0;
-    if (start + 1 == plaintext.length) {
+    if (start + 1 == end) {
       probed = true;
       return true;
     }
@@ -49,21 +49,22 @@ final class ReorderBuffer {
       ackDue |= opensGap || unackedCount >= GAP_ACK_INTERVAL_SEGMENTS;
       bufferedBitmap |= 1 << distance;
       segments[getSlot(nextSequence + distance)] =
-          Arrays.copyOfRange(plaintext, start + 1, plaintext.length);
+          Arrays.copyOfRange(plaintext, start + 1, end);
       return true;
     }
     ackDue |= unackedCount >= ACK_INTERVAL_SEGMENTS;
-    boolean valid = deliverSegment(plaintext, start + 1);
+    boolean valid = deliverSegment(plaintext, start + 1, end);
     while (valid && (bufferedBitmap & 1) != 0) {
-      valid = deliverSegment(segments[getSlot(nextSequence)], 0);
+      byte[] segment = segments[getSlot(nextSequence)];
+      valid = deliverSegment(segment, 0, segment.length);
     }
     return valid;
   }
 
-  private boolean deliverSegment(byte[] segment, int start) {
+  private boolean deliverSegment(byte[] segment, int start, int end) {
     nextSequence++;
     bufferedBitmap >>>= 1;
-    return reader.read(segment, start);
+    return reader.read(segment, start, end);
   }
 
   boolean isAckDue() {

@@ -12,11 +12,14 @@ import java.util.Arrays;
  * without it, never by timeout, so a slow or busy channel causes no spurious retransmission.
  */
 final class SendWindow {
-  private final byte[][] segments = new byte[WINDOW_SEGMENTS][];
+
+  /** The offset of each segment in the stream, whose bytes the {@link RecordWriter} keeps. */
+  private final long[] offsets = new long[WINDOW_SEGMENTS];
+
   private final long[] packetNumbers = new long[WINDOW_SEGMENTS];
   private long firstSequence;
   private long nextSequence;
-  private long acknowledgedBytes;
+  private long sentBytes;
 
   /** Bit i of both bitmaps describes segment {@code firstSequence + i}. */
   private long ackedBitmap;
@@ -29,9 +32,7 @@ final class SendWindow {
     if (advance > nextSequence - firstSequence) {
       return false;
     }
-    for (int i = 0; i < advance; i++) {
-      acknowledgedBytes += getSegment(firstSequence++).length;
-    }
+    firstSequence += advance;
     ackedBitmap >>>= advance;
     lostBitmap >>>= advance;
     int extensionCode = (plaintext[0] & 0xff) >> ACK_BITS;
@@ -52,9 +53,10 @@ final class SendWindow {
     return ackedBitmap >>> segmentCount == 0;
   }
 
-  /** Keeps a copy of a new segment, and returns its sequence number. */
-  long addSegment(byte[] buffer, int start, int end, long packetNumber) {
-    segments[getSlot(nextSequence)] = Arrays.copyOfRange(buffer, start, end);
+  /** Adds the next {@code length} bytes of the stream as a segment, and returns its sequence number. */
+  long addSegment(int length, long packetNumber) {
+    offsets[getSlot(nextSequence)] = sentBytes;
+    sentBytes += length;
     packetNumbers[getSlot(nextSequence)] = packetNumber;
     return nextSequence++;
   }
@@ -67,13 +69,14 @@ final class SendWindow {
     return sequence;
   }
 
-  byte[] getSegment(long sequence) {
-    return segments[getSlot(sequence)];
+  /** Returns the offset in the stream of an unacknowledged segment, or of the next one. */
+  long getOffset(long sequence) {
+    return sequence == nextSequence ? sentBytes : offsets[getSlot(sequence)];
   }
 
   /** Returns the length of the stream's prefix that the peer has acknowledged. */
   long getAcknowledgedBytes() {
-    return acknowledgedBytes;
+    return getOffset(firstSequence);
   }
 
   boolean hasLostSegment() {

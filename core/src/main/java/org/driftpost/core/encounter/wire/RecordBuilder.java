@@ -14,20 +14,24 @@ public final class RecordBuilder {
   /** A record takes about this long on air, which bounds what a cut link wastes. */
   private static final double RECORD_SECONDS = 0.3;
 
-  private final byte[] buffer;
   private final int targetBytes;
   private int size = 1;
+
+  /** It grows at the first item, since most rounds have no record of some kind. */
+  private byte[] buffer;
 
   public RecordBuilder(byte kind, LinkProperties link) {
     int maxBytes = Link.MAX_RECORD_BYTES - MAX_ITEM_BYTES;
     int airtimeBytes = (int) (link.bytesPerSecond() * RECORD_SECONDS);
     targetBytes = Math.max(MAX_ITEM_BYTES, Math.min(maxBytes, airtimeBytes));
-    buffer = new byte[targetBytes + MAX_ITEM_BYTES];
-    buffer[0] = kind;
+    buffer = new byte[] {kind};
   }
 
   /** Returns the array to write to. Unless the record is full, any item fits at its size. */
   public byte[] getBuffer() {
+    if (buffer.length == 1) {
+      buffer = Arrays.copyOf(buffer, targetBytes + MAX_ITEM_BYTES);
+    }
     return buffer;
   }
 
