@@ -76,7 +76,10 @@ public final class Link {
     // peer.
     ReliableStream current = transport == null ? establishTransport(cipher) : transport;
     closed =
-        !current.handlePlaintext(plaintext, length - FrameCipher.OVERHEAD_BYTES, cipher.getLargestReceivedNumber() > previousLargest);
+        !current.handlePlaintext(
+            plaintext,
+            length - FrameCipher.OVERHEAD_BYTES,
+            cipher.getLargestReceivedNumber() > previousLargest);
     probeDue &= current.isAwaitingAck();
     return true;
   }

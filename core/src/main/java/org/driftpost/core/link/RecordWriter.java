@@ -1,8 +1,8 @@
 package org.driftpost.core.link;
 
-import java.util.Iterator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,9 @@ final class RecordWriter {
     return end;
   }
 
-  /** Copies {@code length} unacknowledged bytes at {@code offset} of the stream to {@code start}. */
+  /**
+   * Copies {@code length} unacknowledged bytes at {@code offset} of the stream to {@code start}.
+   */
   void rewrite(long offset, byte[] buffer, int start, int length) {
     long bodyOffset = unacknowledgedOffset;
     int copied = 0;

@@ -48,8 +48,7 @@ final class ReorderBuffer {
       boolean opensGap = bufferedBitmap >>> (distance - 1) == 0;
       ackDue |= opensGap || unackedCount >= GAP_ACK_INTERVAL_SEGMENTS;
       bufferedBitmap |= 1 << distance;
-      segments[getSlot(nextSequence + distance)] =
-          Arrays.copyOfRange(plaintext, start + 1, end);
+      segments[getSlot(nextSequence + distance)] = Arrays.copyOfRange(plaintext, start + 1, end);
       return true;
     }
     ackDue |= unackedCount >= ACK_INTERVAL_SEGMENTS;

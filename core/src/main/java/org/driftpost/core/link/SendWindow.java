@@ -5,8 +5,6 @@ import static org.driftpost.core.link.FrameFormat.ACK_MASK;
 import static org.driftpost.core.link.FrameFormat.WINDOW_SEGMENTS;
 import static org.driftpost.core.link.FrameFormat.getSlot;
 
-import java.util.Arrays;
-
 /**
  * The unacknowledged segments. A segment counts as lost only when the peer reports a later packet
  * without it, never by timeout, so a slow or busy channel causes no spurious retransmission.
@@ -53,7 +51,9 @@ final class SendWindow {
     return ackedBitmap >>> segmentCount == 0;
   }
 
-  /** Adds the next {@code length} bytes of the stream as a segment, and returns its sequence number. */
+  /**
+   * Adds the next {@code length} bytes of the stream as a segment, and returns its sequence number.
+   */
   long addSegment(int length, long packetNumber) {
     offsets[getSlot(nextSequence)] = sentBytes;
     sentBytes += length;
