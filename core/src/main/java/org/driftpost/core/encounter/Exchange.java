@@ -434,7 +434,8 @@ final class Exchange implements Link.Handler {
 
   private static Counter getCounter(byte kind) {
     return switch (kind) {
-      case RecordKind.PAGE, RecordKind.QUERY, RecordKind.INDEXES -> Counter.ANNOUNCEMENT_BYTES;
+      case RecordKind.PAGE, RecordKind.QUERY, RecordKind.EXTENDED_QUERY, RecordKind.INDEXES ->
+          Counter.ANNOUNCEMENT_BYTES;
       case RecordKind.REQUEST, RecordKind.BLOCK_REQUEST -> Counter.REQUEST_BYTES;
       case RecordKind.REPLY -> Counter.REPLY_BYTES;
       case RecordKind.DIRECT -> Counter.DIRECT_BYTES;
@@ -444,7 +445,7 @@ final class Exchange implements Link.Handler {
           RecordKind.COMPACT_ANSWER ->
           Counter.OFFER_BYTES;
       case RecordKind.BATCH -> Counter.SPRAY_BYTES;
-      case RecordKind.COPIES, RecordKind.REPORT -> Counter.TRANSIT_BYTES;
+      case RecordKind.COPIES, RecordKind.COMPACT_COPIES, RecordKind.REPORT -> Counter.TRANSIT_BYTES;
       case RecordKind.VACCINES -> Counter.VACCINE_BYTES;
       case RecordKind.UPLOAD, RecordKind.BLOCK -> Counter.WRAPPED_BYTES;
       case RecordKind.RELEASE -> Counter.RELEASE_BYTES;

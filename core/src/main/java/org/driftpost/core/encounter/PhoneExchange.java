@@ -7,6 +7,7 @@ import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.SlotSet;
 import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -56,7 +57,10 @@ final class PhoneExchange implements Round {
             forwarding.disclosure().labels(),
             forwarding.getPayloadBudgetBytes(),
             session.link());
-    fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines, lookup);
+    fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines, lookup, revision);
+    if (revision == Revision.EXTENDED) {
+      fetcher.passQueried(offers::excludeQueried);
+    }
   }
 
   @Override
@@ -66,6 +70,11 @@ final class PhoneExchange implements Round {
       case RecordKind.OFFER_ANSWER -> offers.handleAnswer(OfferFormat.FIXED, body);
       case RecordKind.COMPACT_OFFER, RecordKind.COMPACT_ANSWER -> handleCompactRecord(kind, body);
       case RecordKind.COPIES -> handleCopies(Batch.decodeCopies(retainBody(body)));
+      case RecordKind.COMPACT_COPIES -> {
+        if (revision == Revision.EXTENDED) {
+          handleCopies(CompactCopies.decode(body));
+        }
+      }
       case RecordKind.DECLINED -> offers.handleDeclined(body);
       case RecordKind.BATCH -> handleBatch(Batch.decodeHandoffs(retainBody(body)));
       case RecordKind.REPLY -> handleReply(RecordKind.readBytes(body, body.remaining()));
@@ -78,6 +87,8 @@ final class PhoneExchange implements Round {
   public void handleLostRecord(byte kind, ByteBuffer body) {
     if (kind == RecordKind.COPIES) {
       offers.handleLostCopies(Batch.decodeCopies(body));
+    } else if (kind == RecordKind.COMPACT_COPIES) {
+      offers.handleLostCopies(CompactCopies.decode(body));
     } else if (kind == RecordKind.BATCH) {
       offers.handleLostCopies(Batch.decodeHandoffs(body));
     }
@@ -110,7 +121,7 @@ final class PhoneExchange implements Round {
       vaccines.addOffered(matches, codes);
       for (Label label : Label.VALUES) {
         CopyIndex index = node.copies().getCopies(label);
-        mergeHeld(index, matches.getSlots(index), offer, codes, offers.getPeerCopies(label));
+        mergeHeld(index, matches, offer, codes, offers.getPeerCopies(label));
       }
     }
     answer = format.encodeAnswers(codes);
@@ -118,12 +129,15 @@ final class PhoneExchange implements Round {
 
   /** Answers the wanted entries that {@code index} holds, and takes their weight. */
   private void mergeHeld(
-      CopyIndex index, int[] slots, Offer offer, byte[] codes, SlotSet peerCopies) {
+      CopyIndex index,
+      SaltedLookup.Matches matches,
+      Offer offer,
+      byte[] codes,
+      SlotSet peerCopies) {
     peerCopies.update();
-    for (int i = 0; i < slots.length; i++) {
-      if (slots[i] != CopyIndex.ABSENT
-          && codes[i] == Offer.WANTED
-          && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
+    int[] slots = matches.getSlots(index);
+    for (int i : matches.listPositions(index)) {
+      if (codes[i] == Offer.WANTED && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
         Share share = Share.decode(offer.shares()[i]);
         // The plain answer is the shorter one, and the peer already has a flag that it offers.
         boolean atRelay = forwarding.getShare(index, slots[i]).atRelay() && !share.atRelay();

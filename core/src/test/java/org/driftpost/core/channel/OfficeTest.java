@@ -17,6 +17,7 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OfficeTest extends OfficeFixture {
   @Test
@@ -343,6 +344,42 @@ class OfficeTest extends OfficeFixture {
     assertThat(describeInbox(bina)).containsExactly("Red (2): text");
     exchangeAll(1 + Messenger.MAX_TTL_SECONDS / HOUR_SECONDS, asha, bina);
     assertThat(north.getContact("Red (1)").group().memberIds()).isEmpty();
+  }
+
+  /** A full team still takes alarms, and every message from release 0.5.0. */
+  @Test
+  void newcomerAlsoJoinsAFullTeam() {
+    assertNewcomerJoinsFullTeam(4);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/TL5.md", withExceptions = AssertionError.class)
+  void newcomerAlsoJoinsATeamThatReplacementsHaveFilled() {
+    assertNewcomerJoinsFullTeam(68);
+  }
+
+  private void assertNewcomerJoinsFullTeam(int replacementCount) {
+    List<String> names = IntStream.range(0, 20).mapToObj(index -> "W" + index).toList();
+    names.forEach(name -> north.fetch(hire(name, "", "").takeEnvelopes()));
+    // Each joins and leaves 19 times, which adds 760 facts.
+    for (int round = 0; round < 2 * 19; round++) {
+      String team = round % 2 == 0 ? "Red" : "";
+      putRows(
+          north, names.stream().map(name -> createRow(name, team, "")).toArray(StaffEntry[]::new));
+    }
+    TestEndpoint chet = hire("Chet", "Red", "");
+    TestEndpoint.exchangeDirectly(north, chet);
+    for (int round = 0; round < replacementCount; round++) {
+      north.getMessenger().replaceContact("Chet");
+      clock.advanceSeconds(1);
+      TestEndpoint.exchangeDirectly(north, scanCard(chet, north, "chet"));
+    }
+
+    north.fetch(hire("Bina", "Red", "").takeEnvelopes());
+
+    long contactId = north.getContact("Bina").id();
+    assertThat(north.getContact("Red (2)").group().memberIds()).contains(contactId);
+    assertThat(north.getContact("Red (1)").group().memberIds()).contains(contactId);
   }
 
   @Test

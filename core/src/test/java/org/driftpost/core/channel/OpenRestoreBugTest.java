@@ -72,6 +72,19 @@ class OpenRestoreBugTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "KB7: a restored node cannot know whether its lost disk has received a message",
+      withExceptions = AssertionError.class)
+  void messageFromAContactThatHasNotHeardOfTheRestoreIsHandedOut() {
+    restore(alice, alice.storage.copy());
+
+    ben.send("alice", "new");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(alice.receiveTexts()).containsExactly("new");
+  }
+
+  @Test
   void listMemberAddedAfterTheBackupSurvivesARestore() {
     TestEndpoint cai = addContact("cai");
     createGroup(true, "ben");
@@ -168,5 +181,25 @@ class OpenRestoreBugTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(describeConversation(ben, "alice")).containsExactly("first", "second", "third");
+  }
+
+  /** The wait for a member that cannot answer starts when a lost team returns; see RC3. */
+  @Test
+  void messageToAReturnedTeamLeavesWithinADay() {
+    TestEndpoint cai = addContact("cai");
+    MemoryStorage backup = alice.storage.copy();
+    createGroup(false, "ben", "cai");
+    cai.getMessenger().removeContact("alice");
+    restore(alice, backup);
+    clock.advanceSeconds(4 * 24 * HOUR_SECONDS);
+    exchangeAll(6);
+    acceptGroup(alice);
+
+    long messageId = alice.send("group", "text");
+    exchangeAll(12);
+    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.QUEUED);
+    exchangeAll(12 + RECEIPT_HOURS);
+
+    assertThat(ben.receiveTexts()).containsExactly("text");
   }
 }
