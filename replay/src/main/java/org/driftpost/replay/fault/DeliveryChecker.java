@@ -111,10 +111,24 @@ final class DeliveryChecker implements Device.Observer {
           && !message.handedOut
           && !message.recipientLostData
           && device.context.nowMillis / 1000 < message.getExpirySeconds()
-          && !listed.contains(message)) {
+          && !listed.contains(message)
+          && !isErasedAsHandedOut(message)) {
         throw new Violation("P3", "%s was delivered, but is gone from the inbox", message);
       }
     }
+    listed.forEach(message -> message.listedAfterInterruptedReceive |= message.receiveInterrupted);
+  }
+
+  /**
+   * Returns whether an interrupted call has consumed the message, so that a full inbox may erase
+   * it. The message must have been in the inbox after that crash.
+   */
+  private boolean isErasedAsHandedOut(Message message) {
+    message.handedOut =
+        device.context.countIf(
+            message.listedAfterInterruptedReceive && attributeToInterruptedReceive(message),
+            Statistic.EXEMPT_NOT_HANDED_OUT_AFTER_A_CRASH);
+    return message.handedOut;
   }
 
   void checkInboxIfChanged(Node node) {

@@ -49,6 +49,8 @@ final class Message {
   /** Set if a call of {@code receive} was interrupted, which may have consumed this message. */
   boolean receiveInterrupted;
 
+  boolean listedAfterInterruptedReceive;
+
   /** Set if the recipient's disk lost data, which may have included this message. */
   boolean recipientLostData;
 
