@@ -441,7 +441,9 @@ final class Exchange implements Link.Handler {
       case RecordKind.OFFER,
           RecordKind.OFFER_ANSWER,
           RecordKind.COMPACT_OFFER,
-          RecordKind.COMPACT_ANSWER ->
+          RecordKind.COMPACT_ANSWER,
+          RecordKind.OFFER_HINTS,
+          RecordKind.ANSWER_HINTS ->
           Counter.OFFER_BYTES;
       case RecordKind.BATCH -> Counter.SPRAY_BYTES;
       case RecordKind.COPIES, RecordKind.REPORT -> Counter.TRANSIT_BYTES;

@@ -12,6 +12,7 @@ import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.SlotSet;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.HintLevels;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordBuilder;
@@ -41,11 +42,13 @@ final class OfferSender {
    * An unanswered offer. The arrays have an element for each candidate.
    *
    * @param entries each candidate's entry of {@link OfferedEntries}, or {@link #SKIPPED}
+   * @param hints the record of the listed entries' hint levels, if any is above 0
    * @param weights the offered weight, which is negative unless this offer lists the candidate
    */
   private record OpenOffer(
       OfferFormat format,
       Offer.Encoded encoded,
+      byte @Nullable [] hints,
       IntArrayList positions,
       int[] entries,
       float[] weights) {}
@@ -70,6 +73,11 @@ final class OfferSender {
   private final Revision revision;
   private OfferQueue queue;
   private @Nullable OpenOffer openOffer;
+
+  /** The record of the open offer, while only its hint levels have left. */
+  private byte @Nullable [] unsentOffer;
+
+  private HintLevels answerHints = HintLevels.NONE;
   private boolean padding;
   private int sentOfferCount;
   private int nextOfferCount;
@@ -116,7 +124,9 @@ final class OfferSender {
 
   byte @Nullable [] pollOffer() {
     if (openOffer != null || !needsOffer()) {
-      return null;
+      byte[] record = unsentOffer;
+      unsentOffer = null;
+      return record;
     }
     // An unsent envelope is offered in every stay, so its share and the number of entries would
     // identify its author to a peer without the zone key.
@@ -133,7 +143,9 @@ final class OfferSender {
     padding = false;
     sentOfferCount++;
     nextOfferCount = Math.min(Offer.MAX_ENTRY_COUNT, 2 * nextOfferCount);
-    return openOffer.encoded().record();
+    byte[] record = openOffer.encoded().record();
+    unsentOffer = openOffer.hints() == null ? null : record;
+    return openOffer.hints() == null ? record : openOffer.hints();
   }
 
   private OpenOffer createOffer(OfferFormat format, IntArrayList positions, int minEntryCount) {
@@ -145,6 +157,7 @@ final class OfferSender {
     int[] values = new int[Math.max(minEntryCount, slots.length)];
     // Each random byte rounds the share that replaces it.
     byte[] shares = node.random().nextBytes(values.length);
+    byte[] levels = new byte[values.length];
     boolean disclosed = forwarding.disclosure().carriedCopies();
     entries.reserve(candidateValues);
     Arrays.stream(peerCopies).forEach(SlotSet::update);
@@ -162,6 +175,7 @@ final class OfferSender {
         weights[i] = share.weight();
         values[count] = format.truncateValue(candidateValues[i]);
         shares[count] = format.encodeShare(share, shares[count]);
+        levels[count] = (byte) forwarding.getHintLevel(selection.getIndex(position), slots[i]);
         count++;
       }
     }
@@ -170,7 +184,10 @@ final class OfferSender {
     if (count < entryCount) {
       addPadding(offer.values(), offer.shares(), count);
     }
-    return new OpenOffer(format, format.encodeOffer(offer), positions, candidateEntries, weights);
+    Offer.Encoded encoded = format.encodeOffer(offer);
+    // What precedes a fixed offer has one length too.
+    byte[] hints = format == OfferFormat.COMPACT ? HintLevels.encodeOffered(encoded, levels) : null;
+    return new OpenOffer(format, encoded, hints, positions, candidateEntries, weights);
   }
 
   /** As in an announcement, a padding entry is the value of its position in the round. */
@@ -181,6 +198,11 @@ final class OfferSender {
     Arrays.fill(shares, start, shares.length, Share.NONE.encode(node.random()));
   }
 
+  /** Keeps {@code hints} for the answer that follows. */
+  void handleAnswerHints(HintLevels hints) {
+    answerHints = hints;
+  }
+
   void handleAnswer(OfferFormat format, ByteBuffer body) {
     OpenOffer offer = openOffer;
     if (offer == null || offer.format() != format) {
@@ -188,6 +210,8 @@ final class OfferSender {
     }
     openOffer = null;
     byte[] answers = format.decodeAnswers(offer.encoded(), body);
+    byte[] levels = answerHints.expandAnswered(offer.encoded());
+    answerHints = HintLevels.NONE;
     Selection selection = queue.getSelection();
     int[] slots = selection.findSlots(offer.positions());
     int listedCount = 0;
@@ -209,6 +233,10 @@ final class OfferSender {
         boolean atRelay = answer == Offer.HELD_AT_RELAY;
         forwarding.handlePeerHolds(
             selection.getIndex(position), slots[i], offer.weights()[i], atRelay);
+        if (levels[listedCount - 1] > 0) {
+          forwarding.mergeHintLevel(
+              selection.getIndex(position), slots[i], levels[listedCount - 1]);
+        }
       }
     }
     if (queue.needsWholeStore()) {

@@ -1,12 +1,14 @@
 package org.driftpost.core.encounter;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.SlotSet;
 import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.HintLevels;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -28,7 +30,11 @@ final class PhoneExchange implements Round {
   private final OfferSender offers;
   private final VaccineSender vaccines;
   private final SaltedLookup lookup;
-  private byte @Nullable [] answer;
+
+  /** The unsent records that answer the peer's offer. */
+  private final ArrayDeque<byte[]> answerRecords = new ArrayDeque<>(2);
+
+  private HintLevels offerHints = HintLevels.NONE;
   private int receivedOfferCount;
 
   /** Announcement bytes minus all other bulk bytes; the kind that is behind goes next. */
@@ -64,7 +70,11 @@ final class PhoneExchange implements Round {
     switch (kind) {
       case RecordKind.OFFER -> handleOffer(OfferFormat.FIXED, body);
       case RecordKind.OFFER_ANSWER -> offers.handleAnswer(OfferFormat.FIXED, body);
-      case RecordKind.COMPACT_OFFER, RecordKind.COMPACT_ANSWER -> handleCompactRecord(kind, body);
+      case RecordKind.COMPACT_OFFER,
+          RecordKind.COMPACT_ANSWER,
+          RecordKind.OFFER_HINTS,
+          RecordKind.ANSWER_HINTS ->
+          handleCompactRecord(kind, body);
       case RecordKind.COPIES -> handleCopies(Batch.decodeCopies(retainBody(body)));
       case RecordKind.DECLINED -> offers.handleDeclined(body);
       case RecordKind.BATCH -> handleBatch(Batch.decodeHandoffs(retainBody(body)));
@@ -88,16 +98,17 @@ final class PhoneExchange implements Round {
     if (revision != Revision.EXTENDED) {
       return;
     }
-    if (kind == RecordKind.COMPACT_OFFER) {
-      handleOffer(OfferFormat.COMPACT, body);
-    } else {
-      offers.handleAnswer(OfferFormat.COMPACT, body);
+    switch (kind) {
+      case RecordKind.OFFER_HINTS -> offerHints = HintLevels.decode(body);
+      case RecordKind.ANSWER_HINTS -> offers.handleAnswerHints(HintLevels.decode(body));
+      case RecordKind.COMPACT_OFFER -> handleOffer(OfferFormat.COMPACT, body);
+      default -> offers.handleAnswer(OfferFormat.COMPACT, body);
     }
   }
 
   private void handleOffer(OfferFormat format, ByteBuffer body) {
     Offer offer = format.decodeOffer(body);
-    if (answer != null) {
+    if (!answerRecords.isEmpty()) {
       throw new MalformedDataException("offer before the answer to the previous one");
     }
     if (receivedOfferCount == Offer.MAX_COUNT_PER_ROUND) {
@@ -112,8 +123,36 @@ final class PhoneExchange implements Round {
         CopyIndex index = node.copies().getCopies(label);
         mergeHeld(index, matches.getSlots(index), offer, codes, offers.getPeerCopies(label));
       }
+      if (format == OfferFormat.COMPACT) {
+        mergeHints(matches, codes.length);
+      }
     }
-    answer = format.encodeAnswers(codes);
+    answerRecords.add(format.encodeAnswers(codes));
+  }
+
+  /** Takes the offered hint levels that exceed those of held copies, and answers the converse. */
+  private void mergeHints(SaltedLookup.Matches matches, int entryCount) {
+    byte[] offeredLevels = offerHints.expandOffered(entryCount);
+    offerHints = HintLevels.NONE;
+    byte[] answeredLevels = new byte[entryCount];
+    for (Label label : Label.VALUES) {
+      CopyIndex index = node.copies().getCopies(label);
+      int[] slots = matches.getSlots(index);
+      for (int i = 0; i < entryCount; i++) {
+        if (slots[i] != CopyIndex.ABSENT && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
+          int level = forwarding.getHintLevel(index, slots[i]);
+          if (level < offeredLevels[i]) {
+            forwarding.mergeHintLevel(index, slots[i], offeredLevels[i]);
+          } else if (level > offeredLevels[i]) {
+            answeredLevels[i] = (byte) Math.max(level, answeredLevels[i]);
+          }
+        }
+      }
+    }
+    byte[] record = HintLevels.encodeAnswered(answeredLevels);
+    if (record != null) {
+      answerRecords.add(record);
+    }
   }
 
   /** Answers the wanted entries that {@code index} holds, and takes their weight. */
@@ -191,8 +230,7 @@ final class PhoneExchange implements Round {
 
   @Override
   public byte @Nullable [] pollUrgent() {
-    byte[] record = answer;
-    answer = null;
+    byte[] record = answerRecords.poll();
     return record != null ? record : fetcher.pollUrgent();
   }
 

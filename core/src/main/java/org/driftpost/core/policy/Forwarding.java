@@ -6,6 +6,9 @@ import org.driftpost.core.carry.Share;
 
 /** The routing decisions of one round with a phone. The encounter carries them out. */
 public interface Forwarding {
+  /** The hint level of an envelope that has been in its destination zone. */
+  int MAX_HINT_LEVEL = 8;
+
   /**
    * The lists of a round, whose sizes follow from the link.
    *
@@ -62,6 +65,14 @@ public interface Forwarding {
 
   /** Applies the peer's offer of a held copy. It moves no slot. */
   default void mergeOffer(CopyIndex index, int slot, Share share) {}
+
+  /** Returns how much nearer to its destination the envelope has been; 0 for no nearer. */
+  default int getHintLevel(CopyIndex index, int slot) {
+    return 0;
+  }
+
+  /** Applies the positive hint {@code level} of the peer's copy. It moves no slot. */
+  default void mergeHintLevel(CopyIndex index, int slot, int level) {}
 
   /** Sets the weight and the hint of a copy that has just arrived. */
   default void handleReceived(CopyIndex index, int slot, Share share, int hint) {}

@@ -261,6 +261,24 @@ final class Valuation {
 
   /** Records that the envelope has reached this zone's residents or relay. */
   void markDeposited(CopyIndex index, int slot) {
-    index.setHint(slot, Math.min(index.getHint(slot), getHintHere(index.getZone(slot))));
+    lowerHint(index, slot, getHintHere(index.getZone(slot)));
+  }
+
+  /** Returns by how many parts of the hint here the copy's is lower, rounded down. */
+  int getHintLevel(CopyIndex index, int slot) {
+    int hintHere = getHintHere(index.getZone(slot));
+    int steps = hintHere - index.getHint(slot);
+    return steps > 0 ? Forwarding.MAX_HINT_LEVEL * steps / hintHere : 0;
+  }
+
+  /** Applies a peer's positive result of {@link #getHintLevel}. */
+  void mergeHintLevel(CopyIndex index, int slot, int level) {
+    int hintHere = getHintHere(index.getZone(slot));
+    lowerHint(index, slot, hintHere - level * hintHere / Forwarding.MAX_HINT_LEVEL);
+  }
+
+  /** An own envelope gets no exception, by which a peer could recognize its author. */
+  private static void lowerHint(CopyIndex index, int slot, int hint) {
+    index.setHint(slot, Math.min(index.getHint(slot), hint));
   }
 }

@@ -224,6 +224,16 @@ record WeightedForwarding(
   }
 
   @Override
+  public int getHintLevel(CopyIndex index, int slot) {
+    return valuation.getHintLevel(index, slot);
+  }
+
+  @Override
+  public void mergeHintLevel(CopyIndex index, int slot, int level) {
+    valuation.mergeHintLevel(index, slot, level);
+  }
+
+  @Override
   public void handleReceived(CopyIndex index, int slot, Share share, int hint) {
     index.setHint(slot, Math.min(hint, index.getHint(slot)));
     boolean renewed =

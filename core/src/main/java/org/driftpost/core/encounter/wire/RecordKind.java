@@ -47,6 +47,10 @@ public final class RecordKind {
   public static final byte COMPACT_OFFER = 35;
   public static final byte COMPACT_ANSWER = 36;
 
+  // The HintLevels of the compact offer, or of the compact answer, that follows.
+  public static final byte OFFER_HINTS = 40;
+  public static final byte ANSWER_HINTS = 41;
+
   /** Extension i has the kind {@code FIRST_EXTENSION + i}. Unknown kinds are ignored. */
   public static final byte FIRST_EXTENSION = 64;
 
