@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.relay.BlockContent;
 import org.driftpost.core.encounter.relay.BlockFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -159,6 +160,38 @@ class RelayLinkTest {
     List<Long> expected = TestNetwork.getAddresses(envelopes.subList(5, 20));
     assertThat(neighbor.getCounts()).containsOnlyKeys(expected);
     assertThat(newcomer.getCounts()).containsOnlyKeys(expected);
+  }
+
+  @Test
+  void streamDoesNotBringBackAnEnvelopeThatWasVaccinatedInAnEarlierStay() {
+    TestDevice relay = network.addRelay(1);
+    ScriptedUploader.upload(network, 1, relay, envelopes);
+    giveCopies(phone, 0);
+    network.createPeer(0, 0).sendVaccines(envelopes.subList(0, 5)).visit(phone);
+    phone.moveTo(1);
+
+    network.meet(phone, relay);
+
+    assertThat(phone.getCounts())
+        .containsOnlyKeys(TestNetwork.getAddresses(envelopes.subList(5, 20)));
+  }
+
+  @Test
+  void streamGivesNoNewWeightToACopyFromAnEarlierStay() {
+    TestDevice relay = network.addRelay(0);
+    ScriptedUploader.upload(network, 0, relay, envelopes);
+    float weight = 0.01f;
+    network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, weight).visit(phone);
+    phone.moveTo(1);
+    phone.moveTo(0);
+    long address = TestNetwork.getAddresses(envelopes).get(0);
+    Share before = network.createPeer(0, 0).ignoreOffers().visit(phone).getOfferedShare(address);
+
+    network.meet(phone, relay);
+
+    Share after = network.createPeer(0, 0).ignoreOffers().visit(phone).getOfferedShare(address);
+    assertThat(after.weight()).isLessThan(before.weight());
+    assertThat(after.atRelay()).isTrue();
   }
 
   @Test

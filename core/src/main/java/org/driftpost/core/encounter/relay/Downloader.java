@@ -50,8 +50,15 @@ final class Downloader {
     long address = Envelope.getAddress(content, offset);
     CopyIndex index = node.copies().getCopies(Label.LOCAL);
     int slot = index.find(address);
-    if (slot == CopyIndex.ABSENT
-        && !vaccinatedAddresses.contains(address)
+    CopyIndex privateCopies = node.copies().getCopies(Label.PRIVATE);
+    int privateSlot = slot == CopyIndex.ABSENT ? privateCopies.find(address) : CopyIndex.ABSENT;
+    if (privateSlot != CopyIndex.ABSENT
+        && !privateCopies.hasFlag(privateSlot, CopyIndex.QUARANTINED)) {
+      // A second copy would give what the phone has brought a new weight in every stay.
+      index = privateCopies;
+      slot = privateSlot;
+    } else if (slot == CopyIndex.ABSENT
+        && !isVaccinated(address)
         && node.receiver().isAdmissible(content, offset)
         && visit.isWorthKeeping(content, offset, weight)) {
       slot = node.receiver().storeCached(content, offset, weight);
@@ -65,6 +72,14 @@ final class Downloader {
         node.copies().markUrgent(index, slot);
       }
     }
+  }
+
+  /** A recipient stores its own envelope like any other, until it has released the vaccine. */
+  private boolean isVaccinated(long address) {
+    CopyIndex vaccines = node.copies().getVaccines(Label.PRIVATE);
+    int slot = vaccines.find(address);
+    return vaccinatedAddresses.contains(address)
+        || (slot != CopyIndex.ABSENT && !vaccines.hasFlag(slot, CopyIndex.DELAYED));
   }
 
   private void handleVaccine(byte[] content, int offset) {
