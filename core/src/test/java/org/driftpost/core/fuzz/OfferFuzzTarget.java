@@ -8,11 +8,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.driftpost.core.encounter.wire.HintLevels;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.model.MalformedDataException;
 
-/** The body of a compact offer or answer that decodes must survive another encoding. */
+/**
+ * The body of a compact offer, an answer or their hint levels that decodes must survive another
+ * encoding.
+ */
 final class OfferFuzzTarget implements FuzzTarget {
   private static final OfferFormat FORMAT = OfferFormat.COMPACT;
   private static final int ENTRY_COUNT = 100;
@@ -38,6 +42,15 @@ final class OfferFuzzTarget implements FuzzTarget {
   public void runInput(byte[] input) {
     runDecoder(() -> checkOffer(FORMAT.decodeOffer(ByteBuffer.wrap(input))));
     runDecoder(() -> checkAnswers(FORMAT.decodeAnswers(answeredOffer, ByteBuffer.wrap(input))));
+    runDecoder(
+        () -> checkLevels(HintLevels.decode(ByteBuffer.wrap(input)).expandOffered(ENTRY_COUNT)));
+  }
+
+  private void checkLevels(byte[] levels) {
+    byte[] record = HintLevels.encodeAnswered(levels);
+    HintLevels decoded =
+        record == null ? HintLevels.NONE : HintLevels.decode(ByteBuffer.wrap(getBody(record)));
+    assertThat(decoded.expandAnswered(answeredOffer)).isEqualTo(levels);
   }
 
   private static void checkOffer(Offer offer) {
