@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,7 @@ public final class CopyIndex {
 
   private long cacheBytes;
   private long countedBytes;
+  private long authoredBytes;
 
   CopyIndex(long tableSeed, boolean holdsVaccines) {
     this.tableSeed = tableSeed;
@@ -113,6 +115,11 @@ public final class CopyIndex {
   /** Returns what the counted copies that others wrote take of the durable store. */
   public long getCountedBytes() {
     return countedBytes;
+  }
+
+  /** Returns the size of the records of the copies that this node wrote. */
+  public long getAuthoredBytes() {
+    return authoredBytes;
   }
 
   /** Returns the length of the {@link #URGENT} copies. */
@@ -310,6 +317,15 @@ public final class CopyIndex {
     prefetchedSum += (int) entries.getAttributes(slot);
   }
 
+  /** As {@link #prefetchAttributes(int)} for each of {@code slots} that is not {@link #ABSENT}. */
+  public void prefetchAttributes(int[] slots) {
+    long sum = 0;
+    for (int i = 0; i < slots.length && size > 0; i++) {
+      sum += entries.getAttributes(slots[i] & ~slots[i] >> (Integer.SIZE - 1));
+    }
+    prefetchedSum += (int) sum;
+  }
+
   /** As {@link #prefetchAttributes}, for the length and the location of a slot that may be free. */
   public void prefetchPayload(int slot) {
     prefetchedSum += slot < size ? entries.getPayload(slot) : 0;
@@ -499,6 +515,7 @@ public final class CopyIndex {
     size = 0;
     cacheBytes = 0;
     countedBytes = 0;
+    authoredBytes = 0;
     urgentBytes = 0;
     urgentAddresses.clear();
     releaseTable();
@@ -530,6 +547,8 @@ public final class CopyIndex {
       cacheBytes += (long) sign * getChargedBytes(slot);
     } else if (!hasFlag(slot, AUTHORED)) {
       countedBytes += (long) sign * getChargedBytes(slot);
+    } else {
+      authoredBytes += (long) sign * RecordStore.getRecordBytes(getLength(slot));
     }
   }
 

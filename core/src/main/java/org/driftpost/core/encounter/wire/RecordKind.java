@@ -46,6 +46,7 @@ public final class RecordKind {
   // Between two residents of Revision.EXTENDED.
   public static final byte COMPACT_OFFER = 35;
   public static final byte COMPACT_ANSWER = 36;
+  public static final byte EXTENDED_QUERY = 37;
 
   // The HintLevels of the compact offer, or of the compact answer, that follows.
   public static final byte OFFER_HINTS = 40;
