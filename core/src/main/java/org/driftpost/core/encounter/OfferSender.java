@@ -71,7 +71,7 @@ final class OfferSender {
   private final SlotSet[] peerCopies = new SlotSet[Label.VALUES.size()];
 
   private final Revision revision;
-  private OfferQueue queue;
+  private final OfferQueue queue;
   private @Nullable OpenOffer openOffer;
 
   /** The record of the open offer, while only its hint levels have left. */
@@ -92,7 +92,7 @@ final class OfferSender {
     giver = session.giver();
     history = session.history();
     history.startRound(roundNumber, node.platform().clock().getMonotonicMillis());
-    queue = forwarding.selectOffered(false);
+    queue = forwarding.selectOffered();
     remainingBytes = forwarding.getPayloadBudgetBytes();
     LinkProperties link = session.link();
     cached = new RecordBuilder(RecordKind.COPIES, link);
@@ -249,9 +249,6 @@ final class OfferSender {
               selection.getIndex(position), slots[i], levels[listedCount - 1]);
         }
       }
-    }
-    if (queue.needsWholeStore()) {
-      queue = forwarding.selectOffered(true).continueFrom(queue);
     }
   }
 
