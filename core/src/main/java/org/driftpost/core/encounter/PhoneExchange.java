@@ -8,6 +8,7 @@ import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.SlotSet;
 import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.HintLevels;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
@@ -64,7 +65,7 @@ final class PhoneExchange implements Round {
             session.link());
     fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines, lookup, revision);
     if (revision == Revision.EXTENDED) {
-      offers.excludeValues(fetcher.getQueriedValues());
+      fetcher.passQueried(offers::excludeQueried);
     }
   }
 
@@ -79,6 +80,11 @@ final class PhoneExchange implements Round {
           RecordKind.ANSWER_HINTS ->
           handleCompactRecord(kind, body);
       case RecordKind.COPIES -> handleCopies(Batch.decodeCopies(retainBody(body)));
+      case RecordKind.COMPACT_COPIES -> {
+        if (revision == Revision.EXTENDED) {
+          handleCopies(CompactCopies.decode(body));
+        }
+      }
       case RecordKind.DECLINED -> offers.handleDeclined(body);
       case RecordKind.BATCH -> handleBatch(Batch.decodeHandoffs(retainBody(body)));
       case RecordKind.REPLY -> handleReply(RecordKind.readBytes(body, body.remaining()));
@@ -91,6 +97,8 @@ final class PhoneExchange implements Round {
   public void handleLostRecord(byte kind, ByteBuffer body) {
     if (kind == RecordKind.COPIES) {
       offers.handleLostCopies(Batch.decodeCopies(body));
+    } else if (kind == RecordKind.COMPACT_COPIES) {
+      offers.handleLostCopies(CompactCopies.decode(body));
     } else if (kind == RecordKind.BATCH) {
       offers.handleLostCopies(Batch.decodeHandoffs(body));
     }
@@ -124,7 +132,7 @@ final class PhoneExchange implements Round {
       vaccines.addOffered(matches, codes);
       for (Label label : Label.VALUES) {
         CopyIndex index = node.copies().getCopies(label);
-        mergeHeld(index, matches.getSlots(index), offer, codes, offers.getPeerCopies(label));
+        mergeHeld(index, matches, offer, codes, offers.getPeerCopies(label));
       }
       if (format == OfferFormat.COMPACT) {
         mergeHints(matches, codes.length);
@@ -160,13 +168,15 @@ final class PhoneExchange implements Round {
 
   /** Answers the wanted entries that {@code index} holds, and takes their weight. */
   private void mergeHeld(
-      CopyIndex index, int[] slots, Offer offer, byte[] codes, SlotSet peerCopies) {
+      CopyIndex index,
+      SaltedLookup.Matches matches,
+      Offer offer,
+      byte[] codes,
+      SlotSet peerCopies) {
     peerCopies.update();
-    index.prefetchAttributes(slots);
-    for (int i = 0; i < slots.length; i++) {
-      if (slots[i] != CopyIndex.ABSENT
-          && codes[i] == Offer.WANTED
-          && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
+    int[] slots = matches.getSlots(index);
+    for (int i : matches.listPositions(index)) {
+      if (codes[i] == Offer.WANTED && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
         Share share = Share.decode(offer.shares()[i]);
         // The plain answer is the shorter one, and the peer already has a flag that it offers.
         boolean atRelay = forwarding.getShare(index, slots[i]).atRelay() && !share.atRelay();

@@ -47,6 +47,7 @@ public final class RecordKind {
   public static final byte COMPACT_OFFER = 35;
   public static final byte COMPACT_ANSWER = 36;
   public static final byte EXTENDED_QUERY = 37;
+  public static final byte COMPACT_COPIES = 38;
 
   // The HintLevels of the compact offer, or of the compact answer, that follows.
   public static final byte OFFER_HINTS = 40;
