@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.relay.BlockContent;
 import org.driftpost.core.encounter.relay.BlockFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -19,6 +18,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.RecordLog;
+import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -181,17 +181,17 @@ class RelayLinkTest {
     TestDevice relay = network.addRelay(0);
     ScriptedUploader.upload(network, 0, relay, envelopes);
     float weight = 0.01f;
-    network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, weight).visit(phone);
     phone.moveTo(1);
+    network.createPeer(1, 1).ignoreOffers().sendCopies(envelopes, weight).visit(phone);
+    // A move away from the destination renews no weight.
     phone.moveTo(0);
-    long address = TestNetwork.getAddresses(envelopes).get(0);
-    Share before = network.createPeer(0, 0).ignoreOffers().visit(phone).getOfferedShare(address);
 
     network.meet(phone, relay);
 
-    Share after = network.createPeer(0, 0).ignoreOffers().visit(phone).getOfferedShare(address);
-    assertThat(after.weight()).isLessThan(before.weight());
-    assertThat(after.atRelay()).isTrue();
+    ScriptedPeer peer = network.createPeer(0, 0).ignoreOffers().visit(phone);
+    assertThat(TestNetwork.getAddresses(envelopes))
+        .map(peer::getOfferedShare)
+        .allMatch(share -> share.atRelay() && share.weight() < weight);
   }
 
   @Test
