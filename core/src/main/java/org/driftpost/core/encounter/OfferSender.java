@@ -12,6 +12,7 @@ import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.SlotSet;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordBuilder;
@@ -32,9 +33,7 @@ final class OfferSender {
 
   private static final int MEAN_COPY_BYTES = 150;
 
-  /**
-   * The entry of a candidate that is not offered, because the peer has offered it or it is gone.
-   */
+  /** The entry of a candidate that is not offered, because it is gone, queried or the peer's. */
   private static final int SKIPPED = -1;
 
   /**
@@ -70,6 +69,7 @@ final class OfferSender {
   private final Revision revision;
   private final OfferQueue queue;
   private @Nullable OpenOffer openOffer;
+  private long[] queriedAddresses = {};
   private boolean padding;
   private int sentOfferCount;
   private int nextOfferCount;
@@ -95,15 +95,12 @@ final class OfferSender {
     padding = roundNumber == 0 && forwarding.getListing().isPadded();
   }
 
-  /** Keeps {@code values}, which another list of the round has, out of its offers. */
-  void excludeValues(int[] values) {
-    entries.reserve(values);
-    for (int value : values) {
-      int entry = entries.findEntry(value);
-      if (entries.tryAdd(entry, value)) {
-        entries.setAnswer(entry, Offer.HELD);
-      }
-    }
+  /**
+   * Keeps the {@code addresses} of an extended query, with its {@code values}, out of the offers.
+   */
+  void excludeQueried(long[] addresses, int[] values) {
+    queriedAddresses = addresses;
+    entries.addQueried(values);
   }
 
   SlotSet getPeerCopies(Label label) {
@@ -162,12 +159,16 @@ final class OfferSender {
     int count = 0;
     for (int i = 0; i < slots.length; i++) {
       int position = positions.buffer[i];
+      int entry = entries.findEntry(candidateValues[i]);
       boolean skipped =
           slots[i] == CopyIndex.ABSENT
-              || getPeerCopies(selection.getLabel(position)).contains(slots[i]);
-      candidateEntries[i] = skipped ? SKIPPED : entries.findEntry(candidateValues[i]);
+              || getPeerCopies(selection.getLabel(position)).contains(slots[i])
+              || (entries.isQueried(entry)
+                  && org.bouncycastle.util.Arrays.contains(
+                      queriedAddresses, selection.getAddresses()[position]));
+      candidateEntries[i] = skipped ? SKIPPED : entry;
       weights[i] = -1;
-      if (!skipped && entries.tryAdd(candidateEntries[i], candidateValues[i])) {
+      if (!skipped && entries.tryAdd(entry, candidateValues[i])) {
         Share share =
             disclosed ? forwarding.getShare(selection.getIndex(position), slots[i]) : Share.NONE;
         weights[i] = share.weight();
@@ -213,6 +214,7 @@ final class OfferSender {
       if (answer == Offer.WANTED) {
         if (!history.isWithheld(selection.getAddresses()[position])) {
           queue.handleWanted(position);
+          selection.getIndex(position).prefetchPayload(Math.max(0, slots[i]));
         }
       } else if (answer == Offer.VACCINATED) {
         queue.handleVaccinated(position);
@@ -268,7 +270,8 @@ final class OfferSender {
       giver.handleBatchSent();
       return batch;
     }
-    return cached.poll();
+    byte[] copies = cached.poll();
+    return copies == null || revision == Revision.BASE ? copies : CompactCopies.encode(copies);
   }
 
   /** Returns false if the copy must wait for an open handoff to end. */
