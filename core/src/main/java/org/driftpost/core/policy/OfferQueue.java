@@ -2,6 +2,7 @@ package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.driftpost.core.carry.Attributes;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -31,6 +32,9 @@ public final class OfferQueue {
 
   /** The level of flooded copies. Each further level halves the value. */
   static final int FLOOD_LEVEL = 0;
+
+  /** The positions to which a source keeps. They take 320 kB, and a phone serves 16 links. */
+  static final int MAX_SIZE = 20_480;
 
   private static final int LEVEL_COUNT = 32;
 
@@ -326,10 +330,50 @@ public final class OfferQueue {
     pushCandidates(index, slots, acceptedCount);
   }
 
+  /** The capacity doubles, but stops at {@link #MAX_SIZE} while that is enough. */
   void reserveCandidates(int count) {
-    selection.reserve(count);
-    if (nextPositions.length < selection.getAddresses().length) {
-      nextPositions = Arrays.copyOf(nextPositions, selection.getAddresses().length);
+    int size = selection.getSize() + count;
+    if (size > nextPositions.length) {
+      int capacity = 2 * nextPositions.length;
+      capacity = Math.max(size, size > MAX_SIZE ? capacity : Math.min(capacity, MAX_SIZE));
+      selection.setCapacity(capacity);
+      nextPositions = Arrays.copyOf(nextPositions, capacity);
+    }
+  }
+
+  /**
+   * Returns whether {@code count} more candidates fit into {@link #MAX_SIZE}. If need be, it keeps
+   * only the wanted copies and the best {@code keptCount} candidates, and renumbers the positions.
+   */
+  boolean tryFreePositions(int count, int keptCount) {
+    if (selection.getSize() + count <= MAX_SIZE) {
+      return true;
+    }
+    BitSet kept = new BitSet(selection.getSize());
+    BitSet wanted = new BitSet(selection.getSize());
+    int remainingCount = keptCount;
+    for (int stratum = 0; stratum < endStratum; stratum++) {
+      candidateCounts[stratum] =
+          payingScores[stratum] > 0 ? Math.min(candidateCounts[stratum], remainingCount) : 0;
+      remainingCount -= candidateCounts[stratum];
+      markStack(candidateTops[stratum], candidateCounts[stratum], kept);
+      markStack(wantedTops[stratum], wantedCounts[stratum], wanted);
+    }
+    kept.or(wanted);
+    selection.retain(kept);
+    int position = 0;
+    for (int i = kept.nextSetBit(0); i >= 0; i = kept.nextSetBit(i + 1)) {
+      int[] tops = wanted.get(i) ? wantedTops : candidateTops;
+      nextPositions[position] = tops[selection.getRank(position)];
+      tops[selection.getRank(position)] = position;
+      position++;
+    }
+    return selection.getSize() + count <= MAX_SIZE;
+  }
+
+  private void markStack(int top, int count, BitSet positions) {
+    for (int i = 0, position = top; i < count; i++, position = nextPositions[position]) {
+      positions.set(position);
     }
   }
 

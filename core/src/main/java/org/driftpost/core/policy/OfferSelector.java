@@ -37,10 +37,7 @@ final class OfferSelector implements OfferQueue.Source {
   private static final float SCAN_CREDIT = 100;
 
   /** Candidates below this many better ones are dropped. */
-  private static final int MAX_QUEUED_COUNT = 24_576;
-
-  /** Bounds a round's memory. It is more than Wi-Fi carries in half a minute. */
-  private static final int MAX_CANDIDATE_COUNT = 65_536;
+  private static final int MAX_QUEUED_COUNT = 16_384;
 
   /** Below the mean length of an envelope, so that the candidates outlast the round's budget. */
   private static final int SHORT_COPY_BYTES = 128;
@@ -223,10 +220,11 @@ final class OfferSelector implements OfferQueue.Source {
       nextBlock = (nextBlock + 1) % credits.length;
     }
     int maxWantedCount = (int) (round.getPayloadBudgetBytes() / SHORT_COPY_BYTES) + 1;
-    queue.reserveCandidates(Math.min(MAX_QUEUED_COUNT, dueBlocks.size() * BLOCK_SLOT_COUNT / 2));
+    int freeCount = Math.max(0, OfferQueue.MAX_SIZE - queue.getSelection().getSize());
+    queue.reserveCandidates(Math.min(freeCount, dueBlocks.size() * BLOCK_SLOT_COUNT / 2));
     // The blocks of wanted copies are added last, so that they lead their strata.
     for (int i = dueBlocks.size() - 1;
-        i >= 0 && queue.getSelection().getSize() < MAX_CANDIDATE_COUNT;
+        i >= 0 && queue.tryFreePositions(BLOCK_SLOT_COUNT, MAX_QUEUED_COUNT);
         i--) {
       queue.restrictAdmission(MAX_QUEUED_COUNT, maxWantedCount);
       addBlock(queue, dueBlocks.buffer[i]);

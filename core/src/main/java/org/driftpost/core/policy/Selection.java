@@ -2,6 +2,7 @@ package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -36,18 +37,21 @@ public final class Selection {
     keys = new int[0];
   }
 
-  /** Makes space for {@code count} more copies, and for exactly as many at the first call. */
-  void reserve(int count) {
-    if (size + count > keys.length) {
-      int capacity = Math.max(size + count, 2 * keys.length);
-      addresses = Arrays.copyOf(addresses, capacity);
-      keys = Arrays.copyOf(keys, capacity);
+  void setCapacity(int capacity) {
+    addresses = Arrays.copyOf(addresses, capacity);
+    keys = Arrays.copyOf(keys, capacity);
+  }
+
+  /** Keeps the copies at {@code positions}, in their order, and renumbers them from 0. */
+  void retain(BitSet positions) {
+    size = 0;
+    for (int i = positions.nextSetBit(0); i >= 0; i = positions.nextSetBit(i + 1)) {
+      addresses[size] = addresses[i];
+      keys[size++] = keys[i];
     }
   }
 
-  /**
-   * Adds {@code count} results of {@link #createKey}, for which {@link #reserve} has made space.
-   */
+  /** Adds {@code count} results of {@link #createKey}, within the capacity. */
   void append(CopyIndex index, int[] addedKeys, int count) {
     int labelBit = index == indexes[0] ? 0 : PRIVATE_BIT;
     for (int i = 0; i < count; i++) {
@@ -173,7 +177,7 @@ public final class Selection {
     /** Returns the first {@code maxCount} copies in the order of their ranks. */
     Selection build(int maxCount) {
       Selection selection = new Selection(localIndex, privateIndex);
-      selection.reserve(Math.min(maxCount, keys.size()));
+      selection.setCapacity(Math.min(maxCount, keys.size()));
       selection.size = selection.keys.length;
       int[] nextPositions = new int[RANK_COUNT];
       for (int rank = 1; rank < RANK_COUNT; rank++) {

@@ -20,6 +20,7 @@ import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,11 @@ class OfferQueueTest {
           wantedSlots.add(slot);
         }
       }
+      if (random.nextInt(10) == 0) {
+        queue.tryFreePositions(OfferQueue.MAX_SIZE, COPY_COUNT);
+        assertThat(queue.getSelection().getSize())
+            .isEqualTo(candidateSlots.size() + wantedSlots.size());
+      }
       wantedSlots.sort(Comparator.comparingInt(slot -> levels[slot]));
       for (int i = random.nextInt(12); i > 0 && !wantedSlots.isEmpty(); i--) {
         int position = queue.peekWanted();
@@ -76,6 +82,21 @@ class OfferQueueTest {
       }
       assertThat(queue.peekWanted() == OfferQueue.NONE).isEqualTo(wantedSlots.isEmpty());
     }
+  }
+
+  @Test
+  void fullQueueKeepsItsBestCandidates() {
+    OfferQueue queue = new OfferQueue(copies, OfferQueue.Source.NONE, 0, 0);
+    for (int i = 0; i < OfferQueue.MAX_SIZE; i++) {
+      queue.addCandidate(index, i % COPY_COUNT, i % 4096 == 0 ? 3 : 9);
+    }
+
+    assertThat(queue.tryFreePositions(1, 5)).isTrue();
+
+    int[] positions = queue.pollOffered(100, false).toArray();
+    assertThat(IntStream.of(positions).map(queue.getSelection()::findSlot).toArray())
+        .containsExactly(384, 288, 192, 96, 0);
+    assertThat(queue.getSelection().getAddresses()).hasSize(OfferQueue.MAX_SIZE);
   }
 
   /** An entry pays while the efficiency 1 / (held count + 2) exceeds the price over the value. */
