@@ -53,12 +53,6 @@ public final class OfferQueue {
    */
   private static final float ENTRY_COST = 0.5f;
 
-  /**
-   * The factor on the price in the search for copies of the last class. The peers before have held
-   * them, so they are less rare than their weights say.
-   */
-  private static final float OFTEN_HELD_PRICE_FACTOR = 4;
-
   /** The useful answers that a stratum is assumed to have before its first offer. */
   private static final float PRIOR_USEFUL_COUNT = 0.5f;
 
@@ -255,10 +249,9 @@ public final class OfferQueue {
     float value = getValue(level);
     float lacked = estimateLackedShare(stratum);
     float efficiency = lacked / (lacked + ENTRY_COST);
-    float priceFactor = stratum % CLASS_COUNT == CLASS_COUNT - 1 ? OFTEN_HELD_PRICE_FACTOR : 1;
     // Every candidate is above its own price, so it is worth at least one offer in two.
     float minEfficiency =
-        level == FLOOD_LEVEL ? 1 / FLOOD_PRICE_RATIO : Math.min(0.5f, priceFactor * price / value);
+        level == FLOOD_LEVEL ? 1 / FLOOD_PRICE_RATIO : Math.min(0.5f, price / value);
     scores[stratum] = efficiency * value;
     payingScores[stratum] = efficiency > minEfficiency ? scores[stratum] : 0;
   }

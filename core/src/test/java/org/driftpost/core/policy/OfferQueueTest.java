@@ -99,20 +99,6 @@ class OfferQueueTest {
     assertThat(queue.getSelection().getAddresses()).hasSize(OfferQueue.MAX_SIZE);
   }
 
-  /** An entry pays while the efficiency 1 / (held count + 2) exceeds the price over the value. */
-  @ParameterizedTest
-  @CsvSource({"0, 100", "2, 100", "3, 25"})
-  void searchEndsSoonerAmongCopiesThatWereOftenHeld(int backoff, int expectedCount) {
-    OfferQueue queue = new OfferQueue(copies, OfferQueue.Source.NONE, 0.01f, 0);
-    for (int slot = 0; slot < COPY_COUNT; slot++) {
-      index.setBackoff(slot, backoff);
-      queue.addCandidate(index, slot, OfferQueue.getLevel(1));
-    }
-
-    assertThat(queue.pollOffered(COPY_COUNT, false).size())
-        .isBetween(expectedCount - 2, expectedCount * 5 / 4 + 4);
-  }
-
   /** The queue has 1,000 candidates of the value 1 and 1,000 of 0.25, half of them lacked. */
   @ParameterizedTest
   @CsvSource({"3000, 3000, 0.03125", "1500, 3000, 0.5", "3000, 400, 2"})
