@@ -30,6 +30,9 @@ final class OfferSelector implements OfferQueue.Source {
 
   private static final int MAX_RECENT_COUNT = 4096;
 
+  /** For each label. It is more than the flooded share of a round on BLE. */
+  private static final int MAX_URGENT_COUNT = 4096;
+
   /** A wanted copy earns a credit of 1 from this multiple of the price, and less below it. */
   private static final float FULL_CREDIT_PRICE_RATIO = 16;
 
@@ -131,13 +134,17 @@ final class OfferSelector implements OfferQueue.Source {
     flushBatch(queue);
   }
 
-  private static void addUrgent(OfferQueue queue, CopyIndex index) {
-    index.forEachUrgent(
-        slot -> {
-          if (!index.hasFlag(slot, CopyIndex.QUARANTINED)) {
-            queue.addCandidate(index, slot, OfferQueue.FLOOD_LEVEL);
-          }
-        });
+  /** Of too many, it adds a cyclic run, so that each has the same chance. */
+  private void addUrgent(OfferQueue queue, CopyIndex index) {
+    IntArrayList slots = new IntArrayList(0);
+    index.forEachUrgent(slots::add);
+    long start = slots.size() > MAX_URGENT_COUNT ? round.seed() >>> Integer.SIZE : 0;
+    for (int i = 0; i < Math.min(slots.size(), MAX_URGENT_COUNT); i++) {
+      int slot = slots.get((int) ((start + i) % slots.size()));
+      if (!index.hasFlag(slot, CopyIndex.QUARANTINED)) {
+        queue.addCandidate(index, slot, OfferQueue.FLOOD_LEVEL);
+      }
+    }
   }
 
   /** Each step samples the same share of both labels. */
