@@ -30,6 +30,9 @@ final class OfferSelector implements OfferQueue.Source {
 
   private static final int MAX_RECENT_COUNT = 4096;
 
+  /** For each label. It is more than the flooded share of a round on BLE. */
+  private static final int MAX_URGENT_COUNT = 4096;
+
   /** A wanted copy earns a credit of 1 from this multiple of the price, and less below it. */
   private static final float FULL_CREDIT_PRICE_RATIO = 16;
 
@@ -37,10 +40,7 @@ final class OfferSelector implements OfferQueue.Source {
   private static final float SCAN_CREDIT = 100;
 
   /** Candidates below this many better ones are dropped. */
-  private static final int MAX_QUEUED_COUNT = 24_576;
-
-  /** Bounds a round's memory. It is more than Wi-Fi carries in half a minute. */
-  private static final int MAX_CANDIDATE_COUNT = 65_536;
+  private static final int MAX_QUEUED_COUNT = 16_384;
 
   /** Below the mean length of an envelope, so that the candidates outlast the round's budget. */
   private static final int SHORT_COPY_BYTES = 128;
@@ -134,13 +134,17 @@ final class OfferSelector implements OfferQueue.Source {
     flushBatch(queue);
   }
 
-  private static void addUrgent(OfferQueue queue, CopyIndex index) {
-    index.forEachUrgent(
-        slot -> {
-          if (!index.hasFlag(slot, CopyIndex.QUARANTINED)) {
-            queue.addCandidate(index, slot, OfferQueue.FLOOD_LEVEL);
-          }
-        });
+  /** Of too many, it adds a cyclic run, so that each has the same chance. */
+  private void addUrgent(OfferQueue queue, CopyIndex index) {
+    IntArrayList slots = new IntArrayList(0);
+    index.forEachUrgent(slots::add);
+    long start = slots.size() > MAX_URGENT_COUNT ? round.seed() >>> Integer.SIZE : 0;
+    for (int i = 0; i < Math.min(slots.size(), MAX_URGENT_COUNT); i++) {
+      int slot = slots.get((int) ((start + i) % slots.size()));
+      if (!index.hasFlag(slot, CopyIndex.QUARANTINED)) {
+        queue.addCandidate(index, slot, OfferQueue.FLOOD_LEVEL);
+      }
+    }
   }
 
   /** Each step samples the same share of both labels. */
@@ -223,10 +227,11 @@ final class OfferSelector implements OfferQueue.Source {
       nextBlock = (nextBlock + 1) % credits.length;
     }
     int maxWantedCount = (int) (round.getPayloadBudgetBytes() / SHORT_COPY_BYTES) + 1;
-    queue.reserveCandidates(Math.min(MAX_QUEUED_COUNT, dueBlocks.size() * BLOCK_SLOT_COUNT / 2));
+    int freeCount = Math.max(0, OfferQueue.MAX_SIZE - queue.getSelection().getSize());
+    queue.reserveCandidates(Math.min(freeCount, dueBlocks.size() * BLOCK_SLOT_COUNT / 2));
     // The blocks of wanted copies are added last, so that they lead their strata.
     for (int i = dueBlocks.size() - 1;
-        i >= 0 && queue.getSelection().getSize() < MAX_CANDIDATE_COUNT;
+        i >= 0 && queue.tryFreePositions(BLOCK_SLOT_COUNT, MAX_QUEUED_COUNT);
         i--) {
       queue.restrictAdmission(MAX_QUEUED_COUNT, maxWantedCount);
       addBlock(queue, dueBlocks.buffer[i]);
