@@ -11,3 +11,5 @@ The full inbox later erased it, as it may any message that was handed out. The f
 The check after a restart also requires that the message was listed after that crash, and treats it as handed out from then on.
 
 **Not done.** Naming the consumed messages exactly: no interface shows whether a listed message was handed out, and calling `receive` to find out would empty the inboxes that the run means to fill.
+
+**What the review found.** A message that was listed after such a crash, was not consumed, and is later lost by a real bug, is now accepted while that count lasts. A loss in the crash itself is still reported.
