@@ -187,3 +187,8 @@ One machine holds none of these weeks, and small maps have neither the large sto
 
 1. Where does the time of `survey` go at full size, and what is its own limit?
 2. What does 0.5.0 deliver on `harvest` with random bytes, and at three times the load on four districts? The published rows had texts that are not public, or earlier routing, so they are no baseline.
+
+And after it:
+
+3. What do the changes gain on those three, and on `highlands`? They were tuned on small maps and in the model, where a false match or a large store hardly shows.
+4. Is the longest chain with 20 gateways shorter than 0.5.0's on the same inputs? It passes through several districts' gateways, so no small map has it.
