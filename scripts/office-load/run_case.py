@@ -9,8 +9,9 @@ import random
 import sys
 import time
 
-from harness import (APP_STORAGE_BYTES, HOUR_SECONDS, Daemon, PhoneHost, StallMonitor, advance_clock, advance_to_hour, create_network,
-                     create_office, get_position, get_service_java_options, install_clock, print_progress, require, sync_staff, use_cards)
+from harness import (APP_STORAGE_BYTES, HOUR_SECONDS, NETWORK_DIRECTORY, Daemon, PhoneHost, StallMonitor, advance_clock, advance_to_hour,
+                     create_network, create_office, get_position, get_service_java_options, install_clock, print_progress, require, run_command,
+                     sync_staff, use_cards)
 
 TEAM_SIZE = 18
 LIST_SIZE = 4000
@@ -76,6 +77,11 @@ def run_roll_out(staff_count="40000"):
     for hour_count in (6, 6, 6, 102):
         advance_clock(hour_count * HOUR_SECONDS, waits=False)
         measure_reports(f"{hour_count} h later", office, host, phones[:2])
+    run_command("network", "update", "--set=price_factor=0.9", "--network-dir", NETWORK_DIRECTORY)
+    with StallMonitor(office) as monitor:
+        office.run_command("network", "install", NETWORK_DIRECTORY / "network.dpn")
+        wait_until_idle(office)
+    print_progress(f"network update: {monitor}")
     office.stop_daemon()
     start_time = time.monotonic()
     office.start_daemon()

@@ -76,24 +76,24 @@ import org.driftpost.core.time.NodeClock;
 public final class Endpoint {
 
   // Tests read the fields without a modifier.
-  final Channels channels;
-  final AddressTable addresses;
-  final ZoneResolver zones;
-  final PacketBuilder packets;
-  final Receiver receiver;
-  final Dispatcher dispatcher;
-  final Directory directory;
+  Channels channels;
+  AddressTable addresses;
+  ZoneResolver zones;
+  PacketBuilder packets;
+  Receiver receiver;
+  Dispatcher dispatcher;
+  Directory directory;
   private final AddressingPolicy policy;
   private final WorkBudget budget = new WorkBudget();
   private final Suspensions suspensions;
-  private final ContactBook contacts;
-  private final UnsentResets unsentResets;
-  private final Maintenance maintenance;
-  private final MarkerSender markers;
-  private final Lists lists;
-  private final Reconciler reconciler;
-  private final DirectDelivery direct;
-  private final StoredMessenger messenger;
+  private ContactBook contacts;
+  private UnsentResets unsentResets;
+  private Maintenance maintenance;
+  private MarkerSender markers;
+  private Lists lists;
+  private Reconciler reconciler;
+  private DirectDelivery direct;
+  private StoredMessenger messenger;
 
   /** Loads the devices, contacts and messages; stages a new identity if {@code create} is set. */
   public Endpoint(
@@ -534,6 +534,29 @@ public final class Endpoint {
             ? Collections.singletonList(id)
             : directory.listConversations(channel.getSender().getId());
     return ids.subList(0, Math.min(1, ids.size()));
+  }
+
+  /**
+   * Frees the contacts and messages, so that the heap need not hold those of the replacement beside
+   * them. Afterwards the endpoint can only be passed to {@link #copySuspensions}.
+   */
+  @SuppressWarnings("NullAway") // Closed encounters and a gateway may still refer to the endpoint.
+  public void releaseMemory() {
+    channels = null;
+    addresses = null;
+    zones = null;
+    packets = null;
+    receiver = null;
+    dispatcher = null;
+    directory = null;
+    contacts = null;
+    unsentResets = null;
+    maintenance = null;
+    markers = null;
+    lists = null;
+    reconciler = null;
+    direct = null;
+    messenger = null;
   }
 
   /** Keeps the suspensions of the endpoint that this one replaces after a reload. */

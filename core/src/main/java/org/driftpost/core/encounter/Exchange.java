@@ -423,6 +423,11 @@ final class Exchange implements Link.Handler {
     host.handleEncounterClosed();
   }
 
+  /** A failed node's round would keep its contacts in the heap while the node reloads. */
+  void discardRound() {
+    round = null;
+  }
+
   private void addControlRecord(byte[] record) {
     controlRecords.add(record);
     drained = false;

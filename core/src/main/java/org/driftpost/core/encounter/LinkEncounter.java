@@ -223,6 +223,8 @@ public final class LinkEncounter implements Encounter {
     closed = true;
     if (wasOpen) {
       exchange.close(link.listUnacknowledgedRecords());
+    } else {
+      exchange.discardRound();
     }
   }
 
