@@ -58,28 +58,20 @@ public final class RiceCode {
       throw new IllegalArgumentException("count " + count + " exceeds " + MAX_COUNT);
     }
     int remainderMask = (1 << riceBits) - 1;
-    ByteBuffer output = allocatePadded(getMaxEncodedBytes(count, riceBits, maxSum));
-    output.putLong(0, count);
-    // Between numbers, pendingBits holds the bitCount < 8 bits that are written at byteIndex.
-    int byteIndex = COUNT_BITS / Byte.SIZE;
-    int bitCount = COUNT_BITS % Byte.SIZE;
-    long pendingBits = (long) count >>> Byte.SIZE;
+    long[] words = new long[getMaxEncodedBytes(count, riceBits, maxSum) / Long.BYTES + 2];
+    words[0] = count;
+    int bitIndex = COUNT_BITS;
     for (int number : numbers) {
-      bitCount += number >>> riceBits;
-      if (bitCount >= Integer.SIZE) {
-        // The quotient's zeros are already in the buffer.
-        byteIndex += bitCount >>> 3;
-        bitCount &= 7;
-        pendingBits = 0;
-      }
-      pendingBits |= ((long) (number & remainderMask) << 1 | 1) << bitCount;
-      bitCount += riceBits + 1;
-      output.putLong(byteIndex, pendingBits);
-      byteIndex += bitCount >>> 3;
-      pendingBits >>>= bitCount & ~7;
-      bitCount &= 7;
+      // The quotient's zeros are already in the array.
+      bitIndex += number >>> riceBits;
+      long bits = (long) (number & remainderMask) << 1 | 1;
+      words[bitIndex >>> 6] |= bits << bitIndex;
+      words[(bitIndex >>> 6) + 1] = bits >>> 1 >>> ~bitIndex;
+      bitIndex += riceBits + 1;
     }
-    return Arrays.copyOf(output.array(), byteIndex + (bitCount > 0 ? 1 : 0));
+    ByteBuffer output = allocatePadded(words.length * Long.BYTES);
+    output.asLongBuffer().put(words);
+    return Arrays.copyOf(output.array(), (bitIndex + Byte.SIZE - 1) / Byte.SIZE);
   }
 
   /** The sum of the returned numbers is below 2^31. */
