@@ -18,6 +18,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.testing.IncompressibleText;
 import org.driftpost.core.testing.RecordLog;
+import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -159,6 +160,38 @@ class RelayLinkTest {
     List<Long> expected = TestNetwork.getAddresses(envelopes.subList(5, 20));
     assertThat(neighbor.getCounts()).containsOnlyKeys(expected);
     assertThat(newcomer.getCounts()).containsOnlyKeys(expected);
+  }
+
+  @Test
+  void streamDoesNotBringBackAnEnvelopeThatWasVaccinatedInAnEarlierStay() {
+    TestDevice relay = network.addRelay(1);
+    ScriptedUploader.upload(network, 1, relay, envelopes);
+    giveCopies(phone, 0);
+    network.createPeer(0, 0).sendVaccines(envelopes.subList(0, 5)).visit(phone);
+    phone.moveTo(1);
+
+    network.meet(phone, relay);
+
+    assertThat(phone.getCounts())
+        .containsOnlyKeys(TestNetwork.getAddresses(envelopes.subList(5, 20)));
+  }
+
+  @Test
+  void streamGivesNoNewWeightToACopyFromAnEarlierStay() {
+    TestDevice relay = network.addRelay(0);
+    ScriptedUploader.upload(network, 0, relay, envelopes);
+    float weight = 0.01f;
+    phone.moveTo(1);
+    network.createPeer(1, 1).ignoreOffers().sendCopies(envelopes, weight).visit(phone);
+    // A move away from the destination renews no weight.
+    phone.moveTo(0);
+
+    network.meet(phone, relay);
+
+    ScriptedPeer peer = network.createPeer(0, 0).ignoreOffers().visit(phone);
+    assertThat(TestNetwork.getAddresses(envelopes))
+        .map(peer::getOfferedShare)
+        .allMatch(share -> share.atRelay() && share.weight() < weight);
   }
 
   @Test
