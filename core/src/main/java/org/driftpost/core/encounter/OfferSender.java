@@ -41,6 +41,7 @@ final class OfferSender {
    * An unanswered offer. The arrays have an element for each candidate.
    *
    * @param entries each candidate's entry of {@link OfferedEntries}, or {@link #SKIPPED}
+   * @param addresses those of the listed entries
    * @param hints the record of the listed entries' hint levels, if any is above 0
    * @param weights the offered weight, which is negative unless this offer lists the candidate
    */
@@ -48,6 +49,7 @@ final class OfferSender {
       OfferFormat format,
       Offer.Encoded encoded,
       byte @Nullable [] hints,
+      long[] addresses,
       IntArrayList positions,
       int[] entries,
       float[] weights) {}
@@ -159,13 +161,15 @@ final class OfferSender {
   private OpenOffer createOffer(OfferFormat format, IntArrayList positions, int minEntryCount) {
     Selection selection = queue.getSelection();
     int[] slots = selection.findSlots(positions);
-    int[] candidateValues = Offer.computeValues(salt, selection.getAddresses(positions));
+    long[] candidateAddresses = selection.getAddresses(positions);
+    int[] candidateValues = Offer.computeValues(salt, candidateAddresses);
     int[] candidateEntries = new int[slots.length];
     float[] weights = new float[slots.length];
     int[] values = new int[Math.max(minEntryCount, slots.length)];
     // Each random byte rounds the share that replaces it.
     byte[] shares = node.random().nextBytes(values.length);
     byte[] levels = new byte[values.length];
+    long[] addresses = new long[values.length];
     boolean disclosed = forwarding.disclosure().carriedCopies();
     entries.reserve(candidateValues);
     Arrays.stream(peerCopies).forEach(SlotSet::update);
@@ -178,7 +182,7 @@ final class OfferSender {
               || getPeerCopies(selection.getLabel(position)).contains(slots[i])
               || (entries.isQueried(entry)
                   && org.bouncycastle.util.Arrays.contains(
-                      queriedAddresses, selection.getAddresses()[position]));
+                      queriedAddresses, candidateAddresses[i]));
       candidateEntries[i] = skipped ? SKIPPED : entry;
       weights[i] = -1;
       if (!skipped && entries.tryAdd(entry, candidateValues[i])) {
@@ -187,6 +191,7 @@ final class OfferSender {
         weights[i] = share.weight();
         values[count] = format.truncateValue(candidateValues[i]);
         shares[count] = format.encodeShare(share, shares[count]);
+        addresses[count] = candidateAddresses[i];
         levels[count] = (byte) forwarding.getHintLevel(selection.getIndex(position), slots[i]);
         count++;
       }
@@ -199,7 +204,7 @@ final class OfferSender {
     Offer.Encoded encoded = format.encodeOffer(offer);
     // What precedes a fixed offer has one length too.
     byte[] hints = format == OfferFormat.COMPACT ? HintLevels.encodeOffered(encoded, levels) : null;
-    return new OpenOffer(format, encoded, hints, positions, candidateEntries, weights);
+    return new OpenOffer(format, encoded, hints, addresses, positions, candidateEntries, weights);
   }
 
   /** As in an announcement, a padding entry is the value of its position in the round. */
@@ -222,7 +227,8 @@ final class OfferSender {
     }
     openOffer = null;
     byte[] answers = format.decodeAnswers(offer.encoded(), body);
-    byte[] levels = answerHints.expandAnswered(offer.encoded());
+    byte[] levels =
+        answerHints.expandAnswered(offer.encoded(), entry -> salt.apply(offer.addresses()[entry]));
     answerHints = HintLevels.NONE;
     Selection selection = queue.getSelection();
     int[] slots = selection.findSlots(offer.positions());

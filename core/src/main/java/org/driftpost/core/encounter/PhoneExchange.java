@@ -7,6 +7,7 @@ import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.SlotSet;
+import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.HintLevels;
@@ -30,6 +31,7 @@ final class PhoneExchange implements Round {
   private final Fetcher fetcher;
   private final OfferSender offers;
   private final VaccineSender vaccines;
+  private final AddressPrf peerSalt;
   private final SaltedLookup lookup;
 
   /** The unsent records that answer the peer's offer. */
@@ -56,7 +58,8 @@ final class PhoneExchange implements Round {
     node = session.node();
     handoffs = session.receiver();
     offers = new OfferSender(session, roundNumber, forwarding, revision);
-    lookup = new SaltedLookup(node.copies(), session.createSalt(roundNumber, false), node.random());
+    peerSalt = session.createSalt(roundNumber, false);
+    lookup = new SaltedLookup(node.copies(), peerSalt, node.random());
     vaccines =
         new VaccineSender(
             node.copies(),
@@ -135,32 +138,31 @@ final class PhoneExchange implements Round {
         mergeHeld(index, matches, offer, codes, offers.getPeerCopies(label));
       }
       if (format == OfferFormat.COMPACT) {
-        mergeHints(matches, codes.length);
+        answerHints(matches, codes.length);
       }
     }
     answerRecords.add(format.encodeAnswers(codes));
   }
 
-  /** Takes the offered hint levels that exceed those of held copies, and answers the converse. */
-  private void mergeHints(SaltedLookup.Matches matches, int entryCount) {
+  /** Answers the hint levels of held copies that exceed the offered ones. */
+  private void answerHints(SaltedLookup.Matches matches, int entryCount) {
     byte[] offeredLevels = offerHints.expandOffered(entryCount);
     offerHints = HintLevels.NONE;
     byte[] answeredLevels = new byte[entryCount];
+    long[] hashes = new long[entryCount];
     for (Label label : Label.VALUES) {
       CopyIndex index = node.copies().getCopies(label);
       int[] slots = matches.getSlots(index);
-      for (int i = 0; i < entryCount; i++) {
-        if (slots[i] != CopyIndex.ABSENT && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
-          int level = forwarding.getHintLevel(index, slots[i]);
-          if (level < offeredLevels[i]) {
-            forwarding.mergeHintLevel(index, slots[i], offeredLevels[i]);
-          } else if (level > offeredLevels[i]) {
-            answeredLevels[i] = (byte) Math.max(level, answeredLevels[i]);
-          }
+      for (int i : matches.listPositions(index)) {
+        int level = forwarding.getHintLevel(index, slots[i]);
+        if (level > Math.max(offeredLevels[i], answeredLevels[i])
+            && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
+          answeredLevels[i] = (byte) level;
+          hashes[i] = peerSalt.apply(index.getAddress(slots[i]));
         }
       }
     }
-    byte[] record = HintLevels.encodeAnswered(answeredLevels);
+    byte[] record = HintLevels.encodeAnswered(answeredLevels, entry -> hashes[entry]);
     if (record != null) {
       answerRecords.add(record);
     }

@@ -61,13 +61,18 @@ final class OfferFuzzTarget implements FuzzTarget {
     runDecoder(() -> checkAnswers(FORMAT.decodeAnswers(answeredOffer, ByteBuffer.wrap(input))));
     runDecoder(
         () -> checkLevels(HintLevels.decode(ByteBuffer.wrap(input)).expandOffered(ENTRY_COUNT)));
+    runDecoder(
+        () ->
+            checkLevels(
+                HintLevels.decode(ByteBuffer.wrap(input))
+                    .expandAnswered(answeredOffer, entry -> 0)));
   }
 
   private void checkLevels(byte[] levels) {
-    byte[] record = HintLevels.encodeAnswered(levels);
+    byte[] record = HintLevels.encodeAnswered(levels, entry -> -entry);
     HintLevels decoded =
         record == null ? HintLevels.NONE : HintLevels.decode(ByteBuffer.wrap(getBody(record)));
-    assertThat(decoded.expandAnswered(answeredOffer)).isEqualTo(levels);
+    assertThat(decoded.expandAnswered(answeredOffer, entry -> -entry)).isEqualTo(levels);
   }
 
   private static void checkOffer(Offer offer) {

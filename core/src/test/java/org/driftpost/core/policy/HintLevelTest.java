@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.assertj.core.util.introspection.PropertyOrFieldSupport;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
@@ -17,7 +18,9 @@ import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.node.LoadedNode;
+import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two holders of an envelope tell each other how near to its destination it has been. */
 class HintLevelTest {
@@ -46,25 +50,35 @@ class HintLevelTest {
     byte[] offered = decode(HintLevels.encodeOffered(offer, levels)).expandOffered(values.length);
 
     assertThat(offered).isEqualTo(computeLevels(IntStream.of(values).sorted().toArray()));
-    assertThat(decode(HintLevels.encodeAnswered(offered)).expandAnswered(offer)).isEqualTo(levels);
+    HintLevels answered =
+        decode(HintLevels.encodeAnswered(offered, i -> (long) offer.order()[i] << 24));
+    assertThat(answered.expandAnswered(offer, entry -> (long) entry << 24)).isEqualTo(levels);
   }
 
   @Test
   void levelBeyondTheOfferIsMalformed() {
-    HintLevels levels = decode(HintLevels.encodeAnswered(new byte[] {0, 0, 1}));
+    HintLevels levels = decode(HintLevels.encodeAnswered(new byte[] {0, 0, 1}, entry -> 0));
+    Offer.Encoded offer = OfferFormat.COMPACT.encodeOffer(new Offer(new int[2], new byte[2]));
 
+    assertThatThrownBy(() -> levels.expandAnswered(offer, entry -> 0))
+        .isInstanceOf(MalformedDataException.class);
     assertThatThrownBy(() -> levels.expandOffered(2)).isInstanceOf(MalformedDataException.class);
   }
 
-  @Test
-  void receiverOfAnOfferLearnsOfArrivalsAndOfNoOthers() {
-    TestDevice holder = network.addPhone(0);
-    storeCopies(phone, 1e-6f, 0);
-    storeCopies(holder, 16, 450);
+  /** About 9 of the offered values falsely match a copy of the receiver. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void falseMatchPassesNoLevel(boolean senderHasLevels) {
+    TestDevice sender = createHolder(3000, 16, senderHasLevels);
+    TestDevice receiver = createHolder(60_000, 1e-9f, !senderHasLevels);
+    CopyIndex index = getLocalCopies(senderHasLevels ? receiver : sender);
+    long[] addresses = IntStream.range(0, index.getSize()).mapToLong(index::getAddress).toArray();
 
-    network.meet(phone, holder);
+    network.meet(sender, receiver);
 
-    assertArrivalsAreKnown();
+    assertThat(receiver.getCounts()).hasSizeBetween(62_900, 62_999);
+    assertThat(LongStream.of(addresses).filter(address -> index.getHint(index.find(address)) == 0))
+        .isEmpty();
   }
 
   @Test
@@ -105,6 +119,16 @@ class HintLevelTest {
     for (long address : TestNetwork.getAddresses(envelopes.subList(0, arrivedCount))) {
       index.setHint(index.find(address), 0);
     }
+  }
+
+  private TestDevice createHolder(int count, float weight, boolean arrived) {
+    TestDevice device = network.addDevice(Role.PHONE, 0, 128_000_000, NodeListener.NONE);
+    List<byte[]> held = network.createEnvelopes(count, 6, network.getZone(DESTINATION_SITE));
+    network.createPeer(0, 0).ignoreOffers().sendCopies(held, weight).visit(device);
+    for (int slot = 0; arrived && slot < count; slot++) {
+      getLocalCopies(device).setHint(slot, 0);
+    }
+    return device;
   }
 
   private IntStream listHints(List<byte[]> held) {
