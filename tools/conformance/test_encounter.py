@@ -107,7 +107,7 @@ class ZonedPhoneTest(DaemonTestCase):
         values = compute_values([missing, *held[:3]], is_own=True)
         encounter.send_record(COMPACT_OFFER, encode_compact_offer(values, 40))
         answer = decode_rice_list(encounter.receive_record(COMPACT_ANSWER))
-        self.assertEqual(answer, [3 * sorted(values).index(values[0])])
+        self.assertEqual(answer, [18 * sorted(values).index(values[0])])
         encounter.receive_record(COMPACT_COPIES)
         encounter.run_until(lambda: len({each for _, each in encounter.taken} & set(held)) > 250)
 

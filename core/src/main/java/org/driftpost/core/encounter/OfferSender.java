@@ -249,7 +249,10 @@ final class OfferSender {
       } else if (answer == Offer.VACCINATED) {
         queue.handleVaccinated(position);
       } else if (listed && slots[i] != CopyIndex.ABSENT) {
-        boolean atRelay = answer == Offer.HELD_AT_RELAY;
+        boolean atRelay =
+            answer == Offer.HELD_AT_RELAY
+                && answers[listedCount - 1]
+                    == format.createRelayAnswer(salt, offer.addresses()[listedCount - 1]);
         forwarding.handlePeerHolds(
             selection.getIndex(position), slots[i], offer.weights()[i], atRelay);
         if (levels[listedCount - 1] > 0) {

@@ -1,5 +1,8 @@
 package org.driftpost.core.encounter;
 
+import static org.driftpost.core.encounter.wire.Offer.ANSWER_BITS;
+import static org.driftpost.core.encounter.wire.Offer.ANSWER_MASK;
+
 /**
  * The salted values that a round has offered, and their answers. The offers of a round share one
  * salt, so P4 lets them list an address only once, although it can be a candidate several times:
@@ -7,8 +10,6 @@ package org.driftpost.core.encounter;
  */
 final class OfferedEntries {
   private static final int MIN_TABLE_LENGTH = 2048;
-  private static final int ANSWER_BITS = 2;
-  private static final int ANSWER_MASK = (1 << ANSWER_BITS) - 1;
 
   /** The round's query has the value, and no offer has listed it. */
   private static final int QUERIED_BIT = 1 << ANSWER_BITS;
@@ -81,7 +82,7 @@ final class OfferedEntries {
 
   /** Sets the answer of an entry that has had none. */
   void setAnswer(int entry, int answer) {
-    table[entry] |= answer;
+    table[entry] |= answer & ANSWER_MASK;
   }
 
   int getAnswer(int entry) {

@@ -134,8 +134,7 @@ final class PhoneExchange implements Round {
       SaltedLookup.Matches matches = lookup.findMatches(offer.values(), format.valueBits);
       vaccines.addOffered(matches, codes);
       for (Label label : Label.VALUES) {
-        CopyIndex index = node.copies().getCopies(label);
-        mergeHeld(index, matches, offer, codes, offers.getPeerCopies(label));
+        mergeHeld(label, matches, format, offer, codes);
       }
       if (format == OfferFormat.COMPACT) {
         answerHints(matches, codes.length);
@@ -168,13 +167,11 @@ final class PhoneExchange implements Round {
     }
   }
 
-  /** Answers the wanted entries that {@code index} holds, and takes their weight. */
+  /** Answers the wanted entries that {@code label} holds, and takes their weight. */
   private void mergeHeld(
-      CopyIndex index,
-      SaltedLookup.Matches matches,
-      Offer offer,
-      byte[] codes,
-      SlotSet peerCopies) {
+      Label label, SaltedLookup.Matches matches, OfferFormat format, Offer offer, byte[] codes) {
+    CopyIndex index = node.copies().getCopies(label);
+    SlotSet peerCopies = offers.getPeerCopies(label);
     peerCopies.update();
     int[] slots = matches.getSlots(index);
     for (int i : matches.listPositions(index)) {
@@ -182,7 +179,8 @@ final class PhoneExchange implements Round {
         Share share = Share.decode(offer.shares()[i]);
         // The plain answer is the shorter one, and the peer already has a flag that it offers.
         boolean atRelay = forwarding.getShare(index, slots[i]).atRelay() && !share.atRelay();
-        codes[i] = (byte) (atRelay ? Offer.HELD_AT_RELAY : Offer.HELD);
+        codes[i] =
+            atRelay ? format.createRelayAnswer(peerSalt, index.getAddress(slots[i])) : Offer.HELD;
         forwarding.mergeOffer(index, slots[i], share);
         peerCopies.add(slots[i]);
       }

@@ -147,6 +147,24 @@ class CompactOfferTest {
   }
 
   @Test
+  void senderLearnsTheRelayBitsOfHeldCopiesFromCompactAnswers() {
+    List<byte[]> held = storeCopies(phone, network.createEnvelopes(600, 0, network.getZone(0)));
+    TestDevice peer = network.addPhone(0);
+    network
+        .createPeer(0, 0)
+        .ignoreOffers()
+        .sendCopies(held, new Share(1e-9f, true, false))
+        .visit(peer);
+
+    meet(peer);
+
+    Offer offer = network.createPeer(0, 0).ignoreOffers().visit(phone).offers.get(0);
+    assertThat(sentRecords).anyMatch(record -> record[0] == RecordKind.COMPACT_OFFER);
+    assertThat(IntStream.range(0, offer.shares().length))
+        .allMatch(i -> Share.decode(offer.shares()[i]).atRelay());
+  }
+
+  @Test
   void residentGetsCompactOffersAfterTheFirstAndEveryCopyThatItLacks() {
     List<byte[]> held = storeCopies(phone, network.createEnvelopes(2000, 0, network.getZone(0)));
     TestDevice peer = network.addPhone(0);

@@ -65,20 +65,27 @@ class HintLevelTest {
     assertThatThrownBy(() -> levels.expandOffered(2)).isInstanceOf(MalformedDataException.class);
   }
 
-  /** About 9 of the offered values falsely match a copy of the receiver. */
+  /** About 20 of the offered values falsely match a copy of the receiver. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void falseMatchPassesNoLevel(boolean senderHasLevels) {
-    TestDevice sender = createHolder(3000, 16, senderHasLevels);
+  void falseMatchPassesNoLevelAndNoRelayBit(boolean senderHasLevels) {
+    TestDevice sender = createHolder(6000, 16, senderHasLevels);
     TestDevice receiver = createHolder(60_000, 1e-9f, !senderHasLevels);
     CopyIndex index = getLocalCopies(senderHasLevels ? receiver : sender);
     long[] addresses = IntStream.range(0, index.getSize()).mapToLong(index::getAddress).toArray();
 
     network.meet(sender, receiver);
 
-    assertThat(receiver.getCounts()).hasSizeBetween(62_900, 62_999);
+    assertThat(receiver.getCounts()).hasSizeBetween(65_900, 65_999);
     assertThat(LongStream.of(addresses).filter(address -> index.getHint(index.find(address)) == 0))
         .isEmpty();
+    if (!senderHasLevels) {
+      // One false relay bit in 16 passes its check.
+      assertThat(
+              LongStream.of(addresses)
+                  .filter(address -> index.hasFlag(index.find(address), CopyIndex.AT_RELAY)))
+          .hasSizeLessThan(4);
+    }
   }
 
   @Test
@@ -127,6 +134,7 @@ class HintLevelTest {
     network.createPeer(0, 0).ignoreOffers().sendCopies(held, weight).visit(device);
     for (int slot = 0; arrived && slot < count; slot++) {
       getLocalCopies(device).setHint(slot, 0);
+      getLocalCopies(device).setFlag(slot, CopyIndex.AT_RELAY, true);
     }
     return device;
   }

@@ -19,10 +19,24 @@ final class CompactOffer {
   private static final int SHARE_CODE_COUNT = 1 << Byte.SIZE;
   private static final int WEIGHT_MASK = Weight.COARSE_CODE_LIMIT - 1;
 
+  /** Holders spread a relay bit, so its answer has this many further bits of the hash. */
+  private static final int CHECK_BITS = 4;
+
   /** The answers other than {@link Offer#HELD}, by their type on air. */
-  private static final byte[] LISTED_ANSWERS = {
-    Offer.WANTED, Offer.HELD_AT_RELAY, Offer.VACCINATED
-  };
+  private static final byte[] LISTED_ANSWERS = new byte[2 + (1 << CHECK_BITS)];
+
+  private static final byte[] TYPES_BY_ANSWER = new byte[1 << (Offer.ANSWER_BITS + CHECK_BITS)];
+
+  static {
+    LISTED_ANSWERS[0] = Offer.WANTED;
+    LISTED_ANSWERS[1] = Offer.VACCINATED;
+    for (int check = 0; check < 1 << CHECK_BITS; check++) {
+      LISTED_ANSWERS[2 + check] = createRelayAnswer((long) check << VALUE_BITS);
+    }
+    for (int type = 0; type < LISTED_ANSWERS.length; type++) {
+      TYPES_BY_ANSWER[LISTED_ANSWERS[type]] = (byte) type;
+    }
+  }
 
   private CompactOffer() {}
 
@@ -33,6 +47,11 @@ final class CompactOffer {
   static byte roundToOctave(byte share, byte randomByte) {
     boolean isLeast = (share & WEIGHT_MASK) == WEIGHT_MASK;
     return isLeast ? share : (byte) ((share + (randomByte & 1)) & ~1);
+  }
+
+  static byte createRelayAnswer(long hash) {
+    int check = (int) (hash >>> VALUE_BITS) & ((1 << CHECK_BITS) - 1);
+    return (byte) (check << Offer.ANSWER_BITS | Offer.HELD_AT_RELAY);
   }
 
   static Offer.Encoded encode(Offer offer) {
@@ -94,7 +113,7 @@ final class CompactOffer {
     return new Offer(values, shares);
   }
 
-  /** A number is 3 times the held entries since the previous listed one, plus the type. */
+  /** A number counts the held entries since the previous listed one, above the type. */
   static byte[] encodeAnswers(byte[] answers) {
     int[] numbers = new int[answers.length];
     int count = 0;
@@ -102,7 +121,7 @@ final class CompactOffer {
     // A branch would be mispredicted for each listed entry.
     for (byte answer : answers) {
       int listed = Math.min(answer ^ Offer.HELD, 1);
-      numbers[count] = LISTED_ANSWERS.length * heldCount + Math.max(answer - 1, 0);
+      numbers[count] = LISTED_ANSWERS.length * heldCount + TYPES_BY_ANSWER[answer];
       count += listed;
       heldCount = (heldCount + 1) & (listed - 1);
     }

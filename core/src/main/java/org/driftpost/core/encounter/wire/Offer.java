@@ -17,7 +17,12 @@ public record Offer(int[] values, byte[] shares) {
   /** Bounds the memory and the work of a round. */
   public static final int MAX_COUNT_PER_ROUND = 128;
 
-  // The answers, 2 bits for each entry.
+  /** An answer has its code in these low bits, and see {@link OfferFormat#createRelayAnswer}. */
+  public static final int ANSWER_BITS = 2;
+
+  public static final int ANSWER_MASK = (1 << ANSWER_BITS) - 1;
+
+  // The codes of the answers.
   public static final int WANTED = 0;
   public static final int HELD = 1;
   public static final int HELD_AT_RELAY = 2;

@@ -2,6 +2,7 @@ package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
 import org.driftpost.core.carry.Share;
+import org.driftpost.core.crypto.AddressPrf;
 
 /** The two encodings of an {@link Offer} and its answer. */
 public enum OfferFormat {
@@ -30,6 +31,13 @@ public enum OfferFormat {
   public byte encodeShare(Share share, byte randomByte) {
     byte code = share.encode(randomByte);
     return this == FIXED ? code : CompactOffer.roundToOctave(code, randomByte);
+  }
+
+  /** Returns the answer {@link Offer#HELD_AT_RELAY} for {@code address}, with any check bits. */
+  public byte createRelayAnswer(AddressPrf salt, long address) {
+    return this == FIXED
+        ? Offer.HELD_AT_RELAY
+        : CompactOffer.createRelayAnswer(salt.apply(address));
   }
 
   public Offer.Encoded encodeOffer(Offer offer) {
