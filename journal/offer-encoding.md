@@ -3,7 +3,7 @@
 ## Problem
 
 At full size, offers and answers were 13% of all bytes in 0.5.0, queries and announcements 5.4%, and direct slots 4%. The goal was to halve them.
-**It was missed:** offers fell by a third, and the other two stay as they were. [offer-matching.md](offer-matching.md) has the CPU time.
+**It was missed:** offers fell by a third, and the other two stay as they were. Copies became 2% shorter. [offer-matching.md](offer-matching.md) has the CPU time.
 
 All runs are real nodes with `--hardware android`, on maps of scale 0.02 and seed 7, resumed at 72 h: `highlands` to 92 h, and `survey` with `--load 3` to 82 h. Each figure is one run.
 
@@ -43,6 +43,14 @@ On `survey`, a round has 9 offers. Of their entries 8.4% are wanted, 2.9% vaccin
 - **Shares are indexes into a table, by frequency.** A Rice code of those comes within half a bit of the entropy, at 2 ns each. An adaptive arithmetic coder would take an estimated 30.
 - **An observer** could tell from a full offer how far its weights spread. So the most entries are lowered at random, by more than that effect. An answer's length shows what the copies after it show anyway.
 - **A copy that the peer has offered** is not offered back, also to 0.5.0. Its weight then moves one way only, as it did for the other 85%.
+- **Copies** have 7 bytes that routing reads, which vary little within a record. Columns with a minimum and a width took the bytes for each stored copy from 165.4 to 161.9 on `survey` x 3, and its delivery went from 25.81; 27.37 to 25.88; 27.47.
+  A map with 150 zones should gain about 2.6 bytes (calculated). A record of under 16 copies stays as it was, since its length would show how far their headers differ.
+- **An extended query** has the same bits as the offers, [to save CPU time](offer-matching.md#release-060). So the offers omit its addresses. The first version omitted its values, and `CustodyTest` met the one copy in 65,000 that this withheld.
+
+**A false match costs more than a missed copy,** which I had assumed to be all: [OF1](bugs/OF1.md). The figures above are from before that fix.
+It never releases a gateway's custody, which only an exit's confirmation does, and the next round has another salt.
+
+Daemons of 0.5.0 and 0.6.0, enrolled, with 5,000 copies each of which 4,000 were common, ended with all 6,000 and no protocol error, whichever dialed.
 
 ## Not kept
 

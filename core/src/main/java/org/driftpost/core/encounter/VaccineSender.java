@@ -49,8 +49,8 @@ final class VaccineSender {
     for (Label label : labels) {
       CopyIndex index = copies.getVaccines(label);
       int[] slots = matches.getSlots(index);
-      for (int i = 0; i < slots.length; i++) {
-        if (slots[i] != CopyIndex.ABSENT && addVaccine(index, slots[i])) {
+      for (int i : matches.listPositions(index)) {
+        if (addVaccine(index, slots[i])) {
           answers[i] = Offer.VACCINATED;
         }
       }
