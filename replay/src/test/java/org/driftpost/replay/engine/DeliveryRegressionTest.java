@@ -35,7 +35,7 @@ class DeliveryRegressionTest {
           "/delivery/all/within_24h", 0.65,
           "/delivery/same_village/within_ttl", 1.0,
           "/delivery/same_area/within_ttl", 0.95,
-          "/delivery/other_area/within_ttl", 0.81);
+          "/delivery/other_area/within_ttl", 0.85);
   private static final double EXPECTED_RADIO_SECONDS = 423;
 
   /** One run's share has a standard deviation of up to 0.028, so the figures are means. */
