@@ -10,6 +10,7 @@ import java.util.List;
 import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.contact.AlarmChoices;
 import org.driftpost.core.channel.contact.AlarmRouter;
 import org.driftpost.core.channel.contact.Directory;
@@ -364,6 +365,89 @@ class AlarmRecipientTest extends OfficeFixture {
     settle();
 
     assertThat(chet.receiveAllTexts()).isEmpty();
+  }
+
+  @Test
+  void deletingTheDeliveredCopyOfAnAlarmDoesNotRepeatIt() {
+    chooseFormerAndPresentSupervisor();
+    long deliveredId = sendAlarm("Chet");
+    sendAlarm("Sita");
+    settle(sita);
+
+    asha.getMessenger().deleteMessage(deliveredId);
+    settle(sita);
+
+    assertThat(chet.receiveAllTexts()).containsExactly("help");
+  }
+
+  @Test
+  void alarmIsNotForwardedToALaterRecipientOfItsBatch() {
+    chooseFormerAndPresentSupervisor();
+
+    asha.getMessenger()
+        .runBatch(
+            () -> {
+              sendAlarm("Sita");
+              // Any change of a conversation makes the forwarding due.
+              asha.getMessenger().renameContact(asha.getContact("Bina").id(), "Bina B");
+              sendAlarm("Chet");
+            });
+    settle(sita);
+
+    assertThat(chet.receiveAllTexts()).containsExactly("help");
+  }
+
+  @Test
+  void alarmThatIsCancelledWhileItsTeamIsEmptyNeverLeaves() {
+    chooseRecipients("Red");
+    long id = sendAlarm("Red");
+    putRows(north, createRow("Bina", "Blue", ""));
+    TestEndpoint.exchangeDirectly(north, asha);
+
+    asha.getMessenger().cancelMessage(id);
+    putRows(north, createRow("Chet", "Red", ""));
+    settle(bina);
+    settle(bina);
+
+    assertThat(chet.receiveAllTexts()).isEmpty();
+  }
+
+  @Test
+  void formerTeammatesAcknowledgmentIsShownAfterTheAlarmIsReaddressed() {
+    chooseRecipients("Red");
+    long id = sendAlarm("Red");
+    bina.fetch(asha.takeEnvelopes());
+    bina.getMessenger().acknowledgeAlarm(id);
+    putRows(north, createRow("Bina", "Blue", ""), createRow("Chet", "Red", ""));
+    settle(bina, chet);
+
+    settle(chet);
+
+    List<SentMessage> attempts = asha.getMessenger().listSentAlarms();
+    assertThat(attempts).anyMatch(attempt -> attempt.acknowledgedCount() == 1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/XA3.md", withExceptions = AssertionError.class)
+  void restoredAuthorDoesNotForwardAnAlarmAgain() {
+    chooseRecipients("Sita");
+    sendAlarm("Sita");
+    settle(sita);
+    var backup = asha.storage.copy();
+    putRows(north, createRow("Asha", "Red", "chet"));
+    settle(sita);
+
+    restore(asha, backup);
+    settle(sita);
+    settle(sita);
+
+    assertThat(chet.receiveTexts()).containsExactly("help");
+  }
+
+  private void chooseFormerAndPresentSupervisor() {
+    putRows(north, createRow("Asha", "Red", "chet"));
+    settle();
+    chooseRecipients("Sita", "Chet");
   }
 
   @Test

@@ -3,6 +3,8 @@ package org.driftpost.core.channel.contact;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.contact.Directory.Admission.Verdict;
@@ -419,6 +421,17 @@ public record Directory(
   public List<Recipient> listRecipients(long groupId, GroupHead head) {
     Roster roster = findRoster(groupId);
     return roster == null ? List.of() : recipients.listRecipients(roster, head);
+  }
+
+  /** Returns everyone who has ever been a member and whose subject passes, as gone. */
+  public List<Recipient> listFormerRecipients(long groupId, LongPredicate subjectFilter) {
+    Roster roster = findRoster(groupId);
+    return roster == null
+        ? List.of()
+        : roster.listMembers().stream()
+            .filter(member -> subjectFilter.test(member.getSubject()))
+            .map(member -> Recipients.createRecipient(roster, member, Standing.GONE))
+            .collect(Collectors.toList());
   }
 
   /** Returns whether the device is a present and reachable one of {@link #listRecipients}. */

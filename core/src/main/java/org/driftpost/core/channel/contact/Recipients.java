@@ -44,20 +44,23 @@ final class Recipients {
     List<Recipient> recipients = new ArrayList<>();
     for (Member member : roster.listMembers()) {
       Standing standing = getStanding(roster, head, member);
-      Fact bind = member.findLatestBind();
       if (standing != null) {
-        ContactRecord contact = roster.rules().findContact(member);
-        recipients.add(
-            new Recipient(
-                member.getSubject(),
-                bind == null ? 0 : bind.getDeviceId(),
-                contact == null ? 0 : contact.id,
-                contact != null ? contact.name : bind != null ? bind.getProfile().name() : "",
-                standing,
-                standing != Standing.GONE && isReachable(roster, member)));
+        recipients.add(createRecipient(roster, member, standing));
       }
     }
     return recipients;
+  }
+
+  static Recipient createRecipient(Roster roster, Member member, Standing standing) {
+    Fact bind = member.findLatestBind();
+    ContactRecord contact = roster.rules().findContact(member);
+    return new Recipient(
+        member.getSubject(),
+        bind == null ? 0 : bind.getDeviceId(),
+        contact == null ? 0 : contact.id,
+        contact != null ? contact.name : bind != null ? bind.getProfile().name() : "",
+        standing,
+        standing != Standing.GONE && isReachable(roster, member));
   }
 
   static boolean isRecipient(Roster roster, GroupHead head, long deviceId) {

@@ -66,6 +66,10 @@ final class AlarmForwarder {
 
   /** Only stages. It needs a trusted clock. */
   void runDueTasks() {
+    if (store.isInBatch()) {
+      // The batch may yet send the alarm to a holder of the role.
+      return;
+    }
     if (!isDue
         && alarmChangeCount == outbox.getAlarmChangeCount()
         && clock.getNowSeconds() < retrySeconds) {
@@ -111,20 +115,26 @@ final class AlarmForwarder {
       return;
     }
     List<OutboxEntry> copies = listCopies(entry);
-    if (!copies.stream().allMatch(OutboxEntry::isOpenAlarm)) {
-      return;
-    }
-    boolean isForwarded = false;
-    for (long id : holderIds) {
-      OutboxEntry copy = id == ownId ? entry : findLatest(copies, id);
-      boolean isSent = store.records.callForAlarm(Access.ALL, () -> sendIfNeeded(entry, copy, id));
-      isForwarded |= isSent && id != ownId;
-    }
-    if (isForwarded) {
+    boolean isAcknowledged = !copies.stream().allMatch(OutboxEntry::isOpenAlarm);
+    if (isAcknowledged || passToHolders(entry, copies, holderIds)) {
       // The copies follow later changes. Without the flag, one that the owner deletes would return.
       entry.addFlags(OutboxEntry.FORWARDED);
       outbox.saveProgress(entry);
     }
+  }
+
+  /** Returns whether a copy in another conversation now stands for the entry. */
+  private boolean passToHolders(OutboxEntry entry, List<OutboxEntry> copies, List<Long> holderIds) {
+    long ownId = getConversationId(entry);
+    boolean isPassed = false;
+    for (long id : holderIds) {
+      OutboxEntry copy = id == ownId ? entry : findLatest(copies, id);
+      boolean isSent = store.records.callForAlarm(Access.ALL, () -> sendIfNeeded(entry, copy, id));
+      // Two copies that stood for each other would follow no further change.
+      boolean isCovered = copy != null && !copy.hasAnyFlag(OutboxEntry.FORWARDED);
+      isPassed |= id != ownId && (isSent || isCovered);
+    }
+    return isPassed;
   }
 
   /** Returns whether it has made the alarm pending in the conversation {@code id}. */

@@ -299,7 +299,9 @@ record Composer(
     }
     OutboxEntry entry = row.entry();
     State current = outbox.computeProgress(entry, clock.getWallSeconds()).getState();
-    if (current == State.QUEUED) {
+    // One whose team is empty shows as cancelled, but a new member would make it pending again.
+    if (current == State.QUEUED
+        || (current == State.CANCELLED && entry.isRunning(clock.getWallSeconds()))) {
       withdraw(entry);
     } else if (current != State.CANCELLED
         && !(entry.hasAnyFlag(OutboxEntry.STOPPED) && !mayBeSentByLostDisk(entry))) {

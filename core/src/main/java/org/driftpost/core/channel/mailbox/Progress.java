@@ -3,6 +3,7 @@ package org.driftpost.core.channel.mailbox;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -36,7 +37,7 @@ record Progress(
       // The group's record was lost to damage.
       return new Progress(entry, Collections.emptyList(), true, nowSeconds);
     }
-    List<Recipient> audience = directory.listRecipients(id, entry.getAudience());
+    List<Recipient> audience = listAudience(entry, directory, id);
     if (!entry.isRestricted()) {
       boolean isComplete = directory.isRosterComplete(id, entry.getAudience());
       return new Progress(entry, audience, isComplete, nowSeconds);
@@ -51,6 +52,20 @@ record Progress(
       recipients.add(isAddressed && latest != null ? latest : markUnaddressed(first));
     }
     return new Progress(entry, recipients, true, nowSeconds);
+  }
+
+  /** A readdressed alarm has a later audience, but an earlier one's member may have received it. */
+  private static List<Recipient> listAudience(OutboxEntry entry, Directory directory, long id) {
+    List<Recipient> audience = directory.listRecipients(id, entry.getAudience());
+    if (entry.getAlarm() == null) {
+      return audience;
+    }
+    Map<Long, Recipient> bySubject = new LinkedHashMap<>();
+    audience.forEach(member -> bySubject.put(member.subject(), member));
+    directory
+        .listFormerRecipients(id, entry.getDeliveries()::isHeldBy)
+        .forEach(member -> bySubject.putIfAbsent(member.subject(), member));
+    return new ArrayList<>(bySubject.values());
   }
 
   private static Recipient markUnaddressed(Recipient member) {

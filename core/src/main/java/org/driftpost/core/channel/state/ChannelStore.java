@@ -131,6 +131,10 @@ public final class ChannelStore {
     messageSpace.requireContactSpace();
   }
 
+  public boolean isInBatch() {
+    return batchDepth > 0;
+  }
+
   /** In a batch, commits only if the next change might otherwise be refused for lack of space. */
   public void commit() {
     if (batchDepth == 0 || !records.canStage(MAX_CHANGE_BYTES)) {
