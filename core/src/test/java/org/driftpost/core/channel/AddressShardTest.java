@@ -5,6 +5,7 @@ import static org.driftpost.core.channel.TestEndpoint.DAY_SECONDS;
 import static org.driftpost.core.channel.TestEndpoint.HOUR_SECONDS;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -179,6 +180,37 @@ class AddressShardTest {
     }
 
     assertThat(office.receiveTexts()).hasSize(WRITER_COUNT);
+  }
+
+  @Test
+  void searchThatMatchesABurstInTwoPlacesTestsFewAddressesTwice() {
+    TestEndpoint writer = writers.get(0);
+    writer.disableBundles();
+    IntStream.range(0, 400).forEach(index -> writer.send("office", "report " + index));
+    List<byte[]> envelopes = writer.takeEnvelopes();
+    // This leaves gaps far below the next expected index.
+    office.fetch(envelopes.subList(0, 1));
+    for (int index = 4; index < 200; index += 4) {
+      office.carry(envelopes.subList(index, index + 1));
+    }
+    startLimitedOffice();
+    finishRemainingWork();
+    LongHashSet announced = new LongHashSet();
+    envelopes.forEach(envelope -> announced.add(Envelope.getAddress(envelope, 0)));
+    LongArrayList tested = new LongArrayList();
+    office.endpoint.collectExpectedAddresses(Role.RELAY, tested);
+    // An announcement's pages bring the first matches in a random order.
+    Arrays.sort(tested.buffer, 0, tested.size());
+    int maxCount = tested.size() + 3000;
+
+    for (int position = 0; position < tested.size(); position++) {
+      if (announced.contains(tested.get(position))) {
+        office.endpoint.collectFollowingAddresses(tested.get(position), tested);
+      }
+      assertThat(tested.size()).isLessThan(maxCount);
+    }
+
+    assertThat(tested.contains(Envelope.getAddress(envelopes.get(399), 0))).isTrue();
   }
 
   @Test

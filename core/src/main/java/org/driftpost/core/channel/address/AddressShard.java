@@ -58,6 +58,9 @@ final class AddressShard {
   /** The most indexes on each side of a match that become part of every test. */
   private static final int MAX_FOLLOWING_COUNT = 16;
 
+  /** A phone's list is usually shorter, and so needs no memory for a set. */
+  private static final int MAX_UNCHECKED_FOLLOWING_COUNT = 1024;
+
   private static final int TESTS_PER_LIST = 128;
 
   /** New chains are ranked by themselves if at most one channel in this many has any. */
@@ -93,6 +96,9 @@ final class AddressShard {
   private AddressIndex addressIndex = new AddressIndex();
   private LongArrayList ranked = new LongArrayList(0);
   private LongArrayList following = new LongArrayList(0);
+
+  /** The addresses of {@link #following}, once that is long. */
+  private @Nullable LongHashSet followingSet;
 
   /** The next ranking keeps them in its index: a reply to an open request may still name one. */
   private final List<Extension> followingExtensions = new ArrayList<>(0);
@@ -497,13 +503,36 @@ final class AddressShard {
     if (window.chain.kind == ReceiveChain.Kind.LIST) {
       addAddresses(window, (unused, indexes) -> indexes.addAll(added));
     } else if (!added.isEmpty()) {
-      following.add(addressIndex.add(window, added));
-      followingExtensions.add(new Extension(window, added));
+      addFollowing(window, added);
     }
     if (start <= window.getTestedEnd() && end >= window.getTestedStart()) {
       window.widenTestedRange(start, end);
     } else {
       window.setTestedRange(start, end);
+    }
+  }
+
+  /**
+   * A window has one tested range, so matches in two places of a burst add each other's neighbours
+   * again, which match again. A long list therefore takes no address twice.
+   */
+  private void addFollowing(ReceiveWindow window, IntArrayList indexes) {
+    if (followingSet == null && following.size() > MAX_UNCHECKED_FOLLOWING_COUNT) {
+      followingSet = new LongHashSet(following);
+    }
+    IntArrayList added = indexes;
+    if (followingSet != null) {
+      added = new IntArrayList(0);
+      long[] addresses = window.computeAddresses(indexes.toArray());
+      for (int i = 0; i < addresses.length; i++) {
+        if (followingSet.add(addresses[i])) {
+          added.add(indexes.get(i));
+        }
+      }
+    }
+    if (!added.isEmpty()) {
+      following.add(addressIndex.add(window, added));
+      followingExtensions.add(new Extension(window, added));
     }
   }
 
@@ -554,6 +583,7 @@ final class AddressShard {
     local.reset(channels.getListening().size());
     retired = new LongHashSet(0);
     following = new LongArrayList(0);
+    followingSet = null;
     // The old ranking need not be in the heap beside the new one.
     ranked = following;
     ranked =
