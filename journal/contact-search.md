@@ -36,3 +36,5 @@ At scale 0.2 the search raised delivery from 86.3% to 89.0%, for 2.18 instead of
 The first variant crowded out other traffic. The chosen one uses the hours between a long stay, which is announced
 as a trip, and the change of home: contacts who have answered by then are not searched for. A phone with 400
 contacts still sends up to 4,800 small envelopes when it moves.
+
+Since 0.6.0 the search waits for a pending item, and covers fewer zones: [movers.md](movers.md#searches).

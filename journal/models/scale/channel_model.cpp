@@ -38,6 +38,7 @@ struct Rules {
   RULE(search_timeout_factor, 1);
   RULE(near_move_delay, 0);     // After an own move to one of the 12 nearest zones, distant zones are added one search later.
   RULE(search_trip, 0);         // The first search is around the contact's second zone, if it has one.
+  RULE(search_silence_h, 0);    // It waits until the contact's latest packet is this old.
   RULE(idle_searches, 1);       // 0: an unconfirmed move starts no timed search without a pending message
   RULE(nearby_count, 12);
   RULE(distant_count, 36);
@@ -318,7 +319,7 @@ class Run {
     if (end.reply_due <= now) send_to_contact(end, RECEIPT);
     // As ContactSearch.java.
     end.is_search_deferred &= end.update_due != NEVER;
-    if (end.is_search_deferred && !pending.empty()) end.is_search_deferred = false, send_search(end, MOVE_SEARCH);
+    if (end.is_search_deferred && !pending.empty() && now >= end.peer_seconds + rules.search_silence_h * HOUR_S) end.is_search_deferred = false, send_search(end, MOVE_SEARCH);
     if (!end.is_home_unconfirmed && !(end.unanswered_since && (!end.search_count || !pending.empty()))) return end.search_start = 0, void(end.search_count = end.unanswered_since ? end.search_count : 0);
     if (!end.search_start) end.search_start = now;
     int interval_s = 3 * DAY_S, doubling_count = min(end.search_count, 5);
