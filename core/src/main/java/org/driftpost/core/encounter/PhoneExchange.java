@@ -7,6 +7,7 @@ import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SaltedLookup;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.SlotSet;
+import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.HintLevels;
@@ -30,6 +31,7 @@ final class PhoneExchange implements Round {
   private final Fetcher fetcher;
   private final OfferSender offers;
   private final VaccineSender vaccines;
+  private final AddressPrf peerSalt;
   private final SaltedLookup lookup;
 
   /** The unsent records that answer the peer's offer. */
@@ -56,7 +58,8 @@ final class PhoneExchange implements Round {
     node = session.node();
     handoffs = session.receiver();
     offers = new OfferSender(session, roundNumber, forwarding, revision);
-    lookup = new SaltedLookup(node.copies(), session.createSalt(roundNumber, false), node.random());
+    peerSalt = session.createSalt(roundNumber, false);
+    lookup = new SaltedLookup(node.copies(), peerSalt, node.random());
     vaccines =
         new VaccineSender(
             node.copies(),
@@ -131,48 +134,44 @@ final class PhoneExchange implements Round {
       SaltedLookup.Matches matches = lookup.findMatches(offer.values(), format.valueBits);
       vaccines.addOffered(matches, codes);
       for (Label label : Label.VALUES) {
-        CopyIndex index = node.copies().getCopies(label);
-        mergeHeld(index, matches, offer, codes, offers.getPeerCopies(label));
+        mergeHeld(label, matches, format, offer, codes);
       }
       if (format == OfferFormat.COMPACT) {
-        mergeHints(matches, codes.length);
+        answerHints(matches, codes.length);
       }
     }
     answerRecords.add(format.encodeAnswers(codes));
   }
 
-  /** Takes the offered hint levels that exceed those of held copies, and answers the converse. */
-  private void mergeHints(SaltedLookup.Matches matches, int entryCount) {
+  /** Answers the hint levels of held copies that exceed the offered ones. */
+  private void answerHints(SaltedLookup.Matches matches, int entryCount) {
     byte[] offeredLevels = offerHints.expandOffered(entryCount);
     offerHints = HintLevels.NONE;
     byte[] answeredLevels = new byte[entryCount];
+    long[] hashes = new long[entryCount];
     for (Label label : Label.VALUES) {
       CopyIndex index = node.copies().getCopies(label);
       int[] slots = matches.getSlots(index);
-      for (int i = 0; i < entryCount; i++) {
-        if (slots[i] != CopyIndex.ABSENT && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
-          int level = forwarding.getHintLevel(index, slots[i]);
-          if (level < offeredLevels[i]) {
-            forwarding.mergeHintLevel(index, slots[i], offeredLevels[i]);
-          } else if (level > offeredLevels[i]) {
-            answeredLevels[i] = (byte) Math.max(level, answeredLevels[i]);
-          }
+      for (int i : matches.listPositions(index)) {
+        int level = forwarding.getHintLevel(index, slots[i]);
+        if (level > Math.max(offeredLevels[i], answeredLevels[i])
+            && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
+          answeredLevels[i] = (byte) level;
+          hashes[i] = peerSalt.apply(index.getAddress(slots[i]));
         }
       }
     }
-    byte[] record = HintLevels.encodeAnswered(answeredLevels);
+    byte[] record = HintLevels.encodeAnswered(answeredLevels, entry -> hashes[entry]);
     if (record != null) {
       answerRecords.add(record);
     }
   }
 
-  /** Answers the wanted entries that {@code index} holds, and takes their weight. */
+  /** Answers the wanted entries that {@code label} holds, and takes their weight. */
   private void mergeHeld(
-      CopyIndex index,
-      SaltedLookup.Matches matches,
-      Offer offer,
-      byte[] codes,
-      SlotSet peerCopies) {
+      Label label, SaltedLookup.Matches matches, OfferFormat format, Offer offer, byte[] codes) {
+    CopyIndex index = node.copies().getCopies(label);
+    SlotSet peerCopies = offers.getPeerCopies(label);
     peerCopies.update();
     int[] slots = matches.getSlots(index);
     for (int i : matches.listPositions(index)) {
@@ -180,7 +179,8 @@ final class PhoneExchange implements Round {
         Share share = Share.decode(offer.shares()[i]);
         // The plain answer is the shorter one, and the peer already has a flag that it offers.
         boolean atRelay = forwarding.getShare(index, slots[i]).atRelay() && !share.atRelay();
-        codes[i] = (byte) (atRelay ? Offer.HELD_AT_RELAY : Offer.HELD);
+        codes[i] =
+            atRelay ? format.createRelayAnswer(peerSalt, index.getAddress(slots[i])) : Offer.HELD;
         forwarding.mergeOffer(index, slots[i], share);
         peerCopies.add(slots[i]);
       }
