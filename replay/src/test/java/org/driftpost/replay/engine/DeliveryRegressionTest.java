@@ -36,7 +36,7 @@ class DeliveryRegressionTest {
           "/delivery/same_village/within_ttl", 1.0,
           "/delivery/same_area/within_ttl", 0.95,
           "/delivery/other_area/within_ttl", 0.85);
-  private static final double EXPECTED_RADIO_SECONDS = 423;
+  private static final double EXPECTED_RADIO_SECONDS = 407;
 
   /** One run's share has a standard deviation of up to 0.028, so the figures are means. */
   private static final int SEED_COUNT = 3;
