@@ -61,7 +61,7 @@ Smaller blocks find less: against 176 for 1,024 slots, 512 gave 166. Runs of 64 
 | Valuation | Every examined slot is valuated, and a table gives its stratum. A filter by weight passed so many that it saved nothing (1,105 samples with it, 1,066 without, and the same results) |
 | Recent copies | A copy that three offers in a row found held is no longer recent. Such copies had been 34% of the entries, of which 2.5% were wanted |
 | Admission | A block adds nothing to a stratum that has stopped paying, or below the level that would fill the round |
-| Memory | At most 20,480 positions of 16 bytes. A full queue keeps its wanted copies and its best 16,384 candidates. The first version only stopped at 65,536, and 16 links then exhausted the heap of `FullPhoneHeapTest` |
+| Memory | At most 20,480 positions of 16 bytes. In a full queue a candidate replaces a worse one. The first version only stopped at 65,536, and 16 links then exhausted the heap of `FullPhoneHeapTest`. The second compacted the queue, which took 3.4% of the encounters' time |
 | State between encounters | None beyond the existing bit for recency |
 
 ## Result

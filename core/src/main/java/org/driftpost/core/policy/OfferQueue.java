@@ -2,7 +2,6 @@ package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.driftpost.core.carry.Attributes;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -262,10 +261,14 @@ public final class OfferQueue {
 
   /**
    * Makes {@link #addCandidates} drop what the round will not offer: the strata that no longer pay,
-   * and the levels from that which completes {@code maxCandidateCount} candidates, or {@code
-   * maxWantedCount} that the peer is expected to lack.
+   * and the levels from that which leaves no space for {@code addedCount} more candidates, or
+   * completes {@code maxWantedCount} that the peer is expected to lack.
    */
-  void restrictAdmission(int maxCandidateCount, int maxWantedCount) {
+  void restrictAdmission(int addedCount, int maxWantedCount) {
+    int maxCandidateCount = MAX_SIZE - addedCount - selection.getSize();
+    for (int stratum = CLASS_COUNT; stratum < endStratum; stratum++) {
+      maxCandidateCount += candidateCounts[stratum];
+    }
     int candidateCount = 0;
     float wantedCount = 0;
     boolean changed = false;
@@ -334,55 +337,31 @@ public final class OfferQueue {
     }
   }
 
-  /**
-   * Returns whether {@code count} more candidates fit into {@link #MAX_SIZE}. If need be, it keeps
-   * only the wanted copies and the best {@code keptCount} candidates, and renumbers the positions.
-   */
-  boolean tryFreePositions(int count, int keptCount) {
-    if (selection.getSize() + count <= MAX_SIZE) {
-      return true;
-    }
-    BitSet kept = new BitSet(selection.getSize());
-    BitSet wanted = new BitSet(selection.getSize());
-    int remainingCount = keptCount;
-    for (int stratum = 0; stratum < endStratum; stratum++) {
-      candidateCounts[stratum] =
-          payingScores[stratum] > 0 ? Math.min(candidateCounts[stratum], remainingCount) : 0;
-      remainingCount -= candidateCounts[stratum];
-      markStack(candidateTops[stratum], candidateCounts[stratum], kept);
-      markStack(wantedTops[stratum], wantedCounts[stratum], wanted);
-    }
-    kept.or(wanted);
-    selection.retain(kept);
-    int position = 0;
-    for (int i = kept.nextSetBit(0); i >= 0; i = kept.nextSetBit(i + 1)) {
-      int[] tops = wanted.get(i) ? wantedTops : candidateTops;
-      nextPositions[position] = tops[selection.getRank(position)];
-      tops[selection.getRank(position)] = position;
-      position++;
-    }
-    return selection.getSize() + count <= MAX_SIZE;
-  }
-
-  private void markStack(int top, int count, BitSet positions) {
-    for (int i = 0, position = top; i < count; i++, position = nextPositions[position]) {
-      positions.set(position);
-    }
-  }
-
+  /** Beyond {@link #MAX_SIZE}, they replace the worst candidates that are no longer admitted. */
   private void pushCandidates(CopyIndex index, int[] keys, int count) {
-    reserveCandidates(count);
-    int start = selection.getSize();
-    selection.append(index, keys, count);
-    int lastStratum = 0;
-    for (int position = start; position < start + count; position++) {
-      int stratum = selection.getRank(position);
-      nextPositions[position] = candidateTops[stratum];
-      candidateTops[stratum] = position;
-      candidateCounts[stratum]++;
-      lastStratum = Math.max(lastStratum, stratum);
+    int excessCount = Math.min(count, selection.getSize() + count - MAX_SIZE);
+    int pushedCount = 0;
+    for (int stratum = endStratum - 1; stratum >= 0 && pushedCount < excessCount; stratum--) {
+      while (!admitted[stratum] && candidateCounts[stratum] > 0 && pushedCount < excessCount) {
+        int position = candidateTops[stratum];
+        candidateTops[stratum] = nextPositions[position];
+        candidateCounts[stratum]--;
+        pushCandidate(position, index, keys[pushedCount++]);
+      }
     }
-    endStratum = Math.max(endStratum, lastStratum + 1);
+    reserveCandidates(count - pushedCount);
+    for (int position = selection.getSize(); pushedCount < count; position++) {
+      pushCandidate(position, index, keys[pushedCount++]);
+    }
+  }
+
+  private void pushCandidate(int position, CopyIndex index, int key) {
+    selection.setCopy(position, index, key);
+    int stratum = selection.getRank(position);
+    nextPositions[position] = candidateTops[stratum];
+    candidateTops[stratum] = position;
+    candidateCounts[stratum]++;
+    endStratum = Math.max(endStratum, stratum + 1);
   }
 
   static int getLevel(float value) {

@@ -39,9 +39,6 @@ final class OfferSelector implements OfferQueue.Source {
   /** With n times this credit, a round examines at least n^2 blocks. */
   private static final float SCAN_CREDIT = 100;
 
-  /** Candidates below this many better ones are dropped. */
-  private static final int MAX_QUEUED_COUNT = 16_384;
-
   /** Below the mean length of an envelope, so that the candidates outlast the round's budget. */
   private static final int SHORT_COPY_BYTES = 128;
 
@@ -230,10 +227,8 @@ final class OfferSelector implements OfferQueue.Source {
     int freeCount = Math.max(0, OfferQueue.MAX_SIZE - queue.getSelection().getSize());
     queue.reserveCandidates(Math.min(freeCount, dueBlocks.size() * BLOCK_SLOT_COUNT / 2));
     // The blocks of wanted copies are added last, so that they lead their strata.
-    for (int i = dueBlocks.size() - 1;
-        i >= 0 && queue.tryFreePositions(BLOCK_SLOT_COUNT, MAX_QUEUED_COUNT);
-        i--) {
-      queue.restrictAdmission(MAX_QUEUED_COUNT, maxWantedCount);
+    for (int i = dueBlocks.size() - 1; i >= 0; i--) {
+      queue.restrictAdmission(BLOCK_SLOT_COUNT, maxWantedCount);
       addBlock(queue, dueBlocks.buffer[i]);
     }
     dueBlocks.clear();

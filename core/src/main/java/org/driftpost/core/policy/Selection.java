@@ -2,7 +2,6 @@ package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -29,7 +28,7 @@ public final class Selection {
 
   private int size;
 
-  /** Creates an empty selection, which {@link #append} extends in any order of ranks. */
+  /** Creates an empty selection, which {@link #setCopy} extends in any order of ranks. */
   Selection(CopyIndex localIndex, CopyIndex privateIndex) {
     indexes = new CopyIndex[] {localIndex, privateIndex};
     unmovedSlots = new SlotSet[] {SlotSet.createFull(localIndex), SlotSet.createFull(privateIndex)};
@@ -42,23 +41,11 @@ public final class Selection {
     keys = Arrays.copyOf(keys, capacity);
   }
 
-  /** Keeps the copies at {@code positions}, in their order, and renumbers them from 0. */
-  void retain(BitSet positions) {
-    size = 0;
-    for (int i = positions.nextSetBit(0); i >= 0; i = positions.nextSetBit(i + 1)) {
-      addresses[size] = addresses[i];
-      keys[size++] = keys[i];
-    }
-  }
-
-  /** Adds {@code count} results of {@link #createKey}, within the capacity. */
-  void append(CopyIndex index, int[] addedKeys, int count) {
-    int labelBit = index == indexes[0] ? 0 : PRIVATE_BIT;
-    for (int i = 0; i < count; i++) {
-      keys[size + i] = addedKeys[i] | labelBit;
-      addresses[size + i] = index.getAddress(addedKeys[i] & (PRIVATE_BIT - 1));
-    }
-    size += count;
+  /** Sets the copy at {@code position}, at most the size, to a result of {@link #createKey}. */
+  void setCopy(int position, CopyIndex index, int key) {
+    keys[position] = key | (index == indexes[0] ? 0 : PRIVATE_BIT);
+    addresses[position] = index.getAddress(key & (PRIVATE_BIT - 1));
+    size = Math.max(size, position + 1);
   }
 
   static int createKey(int slot, int rank) {

@@ -67,11 +67,6 @@ class OfferQueueTest {
           wantedSlots.add(slot);
         }
       }
-      if (random.nextInt(10) == 0) {
-        queue.tryFreePositions(OfferQueue.MAX_SIZE, COPY_COUNT);
-        assertThat(queue.getSelection().getSize())
-            .isEqualTo(candidateSlots.size() + wantedSlots.size());
-      }
       wantedSlots.sort(Comparator.comparingInt(slot -> levels[slot]));
       for (int i = random.nextInt(12); i > 0 && !wantedSlots.isEmpty(); i--) {
         int position = queue.peekWanted();
@@ -85,17 +80,23 @@ class OfferQueueTest {
   }
 
   @Test
-  void fullQueueKeepsItsBestCandidates() {
+  void fullQueueReplacesItsWorstCandidates() {
     OfferQueue queue = new OfferQueue(copies, OfferQueue.Source.NONE, 0, 0);
     for (int i = 0; i < OfferQueue.MAX_SIZE; i++) {
-      queue.addCandidate(index, i % COPY_COUNT, i % 4096 == 0 ? 3 : 9);
+      queue.addCandidate(index, i % 2, i % 2 == 0 ? 8 : 9);
     }
 
-    assertThat(queue.tryFreePositions(1, 5)).isTrue();
+    queue.restrictAdmission(100, Integer.MAX_VALUE);
+    for (int i = 0; i < 100; i++) {
+      queue.addCandidate(index, 2, 3);
+    }
 
-    int[] positions = queue.pollOffered(100, false).toArray();
-    assertThat(IntStream.of(positions).map(queue.getSelection()::findSlot).toArray())
-        .containsExactly(384, 288, 192, 96, 0);
+    int[] countsBySlot = new int[3];
+    for (int position : queue.pollOffered(2 * OfferQueue.MAX_SIZE, false).toArray()) {
+      countsBySlot[queue.getSelection().findSlot(position)]++;
+    }
+    assertThat(countsBySlot)
+        .containsExactly(OfferQueue.MAX_SIZE / 2, OfferQueue.MAX_SIZE / 2 - 100, 100);
     assertThat(queue.getSelection().getAddresses()).hasSize(OfferQueue.MAX_SIZE);
   }
 
@@ -115,7 +116,7 @@ class OfferQueueTest {
     int[] expectedSlots =
         IntStream.of(slots).filter(i -> values.computeRank(attributes[i]) >= minValue).toArray();
 
-    queue.restrictAdmission(maxCandidateCount, maxWantedCount);
+    queue.restrictAdmission(OfferQueue.MAX_SIZE - maxCandidateCount, maxWantedCount);
     queue.addCandidates(index, slots, attributes, COPY_COUNT, values);
 
     Selection selection = queue.getSelection();
