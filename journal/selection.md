@@ -78,6 +78,31 @@ Real nodes from a checkpoint at 72 h to 96 h, old and new concurrently under asy
 
 These runs did not yet interleave the sample's runs. A test then showed that a stratum can stop after six runs, and miss a cluster that the peer lacks.
 
+| Later step, by itself | Measure | Before | After |
+|---|---|---|---|
+| No filter by weight, and strata from a table | Microbenchmark: the blocks of 1,024 wanted copies in a store of 150,000, the best 3% of 800 concurrent runs, us | 1,770 | 1,410 |
+| Replacing candidates in place of compacting the queue | Selection's share of the encounters at triple load, % | 12.2 | 8.7 |
+| The eviction of low values reads a copy's attributes once, without a branch on the relay flag | Not timed. Its valuation was 0.8% of the full-size profile | | |
+
+## A shorter search among often-held copies
+
+Most entries are copies that three offers in a row have found held. [often-held-price.patch](patches/often-held-price.patch) ends their strata at four times the lacked share.
+**It is not built, because delivery falls,** although a price that spends the saved airtime might win that back. That was not run.
+
+| Change against the built design | Within 72 h, or by the end | Airtime | CPU |
+|---|---|---|---|
+| Model, full size: `highlands`; two maps of `harvest`; two of `survey` | +0.08; -0.10, -0.06; -0.28, -0.35 | -5.6 to -6.8% | |
+| Real nodes, triple load, hours 72 to 96, one run | -0.22 | -3% of four days, all in the last | A quarter fewer samples in offers and answers |
+| Also half the entry cost in the other strata. Model, two maps of `survey`; real nodes | -0.18, +0.01; -0.10 | -4.4%; -1.3% of four days | |
+
+Real runs of similar variants differ by about 0.1. With the patch, half the credit for the square gave +0.13, and twice the credit -0.02.
+
+## What stands in the way
+
+Selection is still 8.7% of the encounters at triple load. Two thirds of that are blocks, mostly of the rounds whose peer lacks thousands of copies, at about 14 ns a slot in the microbenchmark.
+Those rounds must compare the values of the whole store to fill the link with the best copies, and no summary by page can say where they are. No run had two districts, or the full size.
+The relay upload's selection (0.5% at full size) and the aging of weights (0.2%) are unchanged.
+
 ## What failed, or was not built
 
 | Idea | Why not |
@@ -86,5 +111,7 @@ These runs did not yet interleave the sample's runs. A test then showed that a s
 | Candidates kept by destination and weight (by reasoning) | Each of 3,000 changes of weight in an encounter would move an entry, and touch two more cache lines. The order of arrival, which predicts the answers best, would be lost |
 | Reusing a selection in later rounds of a link | Only 5% of the rounds are not a link's first |
 | A stratum of often-held copies stops once the peer lacks under 4% | 40% fewer entries on the recorded rounds, and the same value. But the model at full size loses 0.12 (`highlands`), 0.44 (`harvest`) and 0.21 points (`survey`) within 72 h, for 8% less airtime. At 15% it loses 0.21, 0.86 and 0.51. Those entries also move weights and find vaccines |
+| The same only for peers that are not about to leave | The model loses 0.18, 0.13 and 0.46, for 5% less airtime |
+| A stratum's prior falls with the answers of its class, and the square needs twice the credit | A fifth fewer entries on the recorded rounds, but one real run lost 0.21 points |
 
 **Wrong guess.** I expected lazy strata, filled by value, to be the gain. Rounds go down to the lightest levels, so the gain is in choosing slots by the answers, not by the value.
