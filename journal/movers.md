@@ -81,13 +81,13 @@ and their copies by the end of that day. [envelope-census.patch](patches/envelop
 
 So 47% of the copies held no message. A search had only eight zones to go to here, and has twelve on a larger map.
 
-We had expected bugs that lose a mover's messages, and found none by reading the code for nights without a fix, the second zone's expiry, re-sends and the throttle. We did not trace single messages.
+We had expected bugs that lose a mover's messages, and found none by reading the code for nights without a fix, the second zone's expiry, re-sends and the throttle. We did not trace single envelopes.
 At full size, real nodes deliver 78.9% on `harvest` where flooding delivers 91.7%, and the model gave 77.8% and 91.6% on another map, which leaves little room for such a bug.
 
 ## A model of the channels
 
 [channel_model.cpp](models/scale/channel_model.cpp) runs the updates, searches, receipts and re-sends of every channel. Its transport is flooding over a part of the encounters, with added delays and losses.
-It follows all messages, so two seeds differ by 0.02 points. It has no link capacity, and weighs each envelope by an estimate of its copies instead: **a gain here is before congestion,** and was about twice the scale model's for arrivals.
+It follows all messages, so two seeds differ by 0.02 points. It has no link capacity, and weighs each envelope by an estimate of its copies instead: **a gain here is before congestion,** and [too high](#on-maps-that-tuned-nothing).
 It gives 80.8% where the scale model gives 81.3%, and on the map above its counts are of the census's size.
 
 How often an envelope reaches a phone outside its zone is a guess (`stray_share`). With 0.35 searches are nearly worthless, so these tables use 0.1, which favours them.
@@ -146,16 +146,43 @@ No `relay` or `worker` link gets a new record or field. Private travel announces
 ### The home
 
 A stay of 20 h with a night used to move the home. A worker who moves on daily then lost the first home, where many messages still go, and started searches every day.
-Without that rule the scale model gains 0.27 on `harvest`, 0.75 on the daily map and -0.17 on `survey` (standard errors 0.1, 0.2 and 0.2), at equal airtime.
+Without that rule the scale model, at these scales, gains 0.27 on `harvest`, 0.75 on the daily map and -0.17 on `survey` (standard errors 0.1, 0.2 and 0.2), at equal airtime.
 
 ### Count markers
 
 Most markers repeat an earlier one after 3 h or a restart, or follow envelopes that are all still under way. They matter only if carriers lose a whole run, so they now have a receipt's weight and length.
 Neither model has markers, so this change has no figure of its own. In the census a receipt had 66 copies, and a marker 176.
 
+## On maps that tuned nothing
+
+**The gains are far smaller than the channel model's.** For the real `harvest` map below it predicts 0.9 to 1.3 points, where real nodes gain 0.05. Use it to compare searches and to count envelopes, and not for the size of a gain.
+
+*Real* nodes with the app's hardware, before and after all four changes, which were not run apart. One run each; runs are deterministic.
+
+| Map | Within 24 h | Within 72 h | Recipient away | Airtime | Stored copies |
+|---|---|---|---|---|---|
+| `harvest` 0.03, seed 41, six zones | 55.94 to 55.90 | 87.64 to 87.69 | 74.26 to 74.34 | +1.5% | -1.0% |
+| `survey` 0.02, seed 44, three zones | 62.38 to 62.46 | 96.91 to 96.95 | 94.46 to 94.88 | +2.2% | +1.7% |
+| `survey` 0.05, seed 11, the first 90 h | 40.34 to 40.49 | 47.47 to 47.59 by then | | -0.5% | -7.0% |
+
+With few zones a search was cheap already, so the first two maps show mostly the cost of addressing two zones for longer. On the third, an encounter took 5.47 and 5.23 ms of CPU before, and 5.29 and 5.03 ms after,
+in alternating runs on 32 idle cores. A third pair exceeded its time limit on both sides.
+
+On that `harvest` map, messages to a mover gain 0.8 to 1.7 points until the day after the move, and lose 3.2 from the third day on. We suspected the lighter markers or the omitted second update.
+But two thirds of those losses had arrived within the same three hours, nearly all on one route, and they are scattered over each channel's indexes. That points to one traveller with another load. We did not establish why it differed.
+
+The scale model at full size, which has no searches or markers to save, in designs of four runs (standard error about 0.2 for each map):
+
+| Points within 72 h; airtime | `harvest`, seed 21 | `harvest`, seed 11 | `survey`, seed 23 |
+|---|---|---|---|
+| Arrivals from 14:00 | +0.17; +0.3% | +0.24; +0.5% | -0.02; +0.3% |
+| Only a second night moves the home | +0.03; +0.3% | +0.27; +0.3% | +0.08; +0.9% |
+
+So we expect about 0.35 points on `harvest` at full size, and a little more from the saved copies. No single row is established.
+
 ## Spending the freed airtime
 
-Nothing here was built. Two designs of 16 runs varied 15 settings at once, in the scale model at scale 0.3 with offer entries of 2.4 bytes. [movers-design.patch](patches/movers-design.patch) has the settings and the script.
+Nothing here was built. Two designs of 16 runs varied 15 settings at once, in the scale model at scale 0.3 with offer entries of 2.4 bytes. [movers-design.patch](patches/movers-design.patch) has the settings and the script, for the model of the commit that added it.
 A cell has the points within 72 h (standard error 0.1), and the airtime.
 
 | Change | `harvest` | `highlands` | `harvest`, load 1.6 |
