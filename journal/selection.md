@@ -78,6 +78,13 @@ Real nodes from a checkpoint at 72 h to 96 h, old and new concurrently under asy
 
 These runs did not yet interleave the sample's runs. A test then showed that a stratum can stop after six runs, and miss a cluster that the peer lacks.
 
+**Timed alternately** on 32 idle EPYC cores of a shared host: f4b91dd6 and 94d1972f, which adds this design without the bound on its memory. `survey` 0.05, seed 11, `--hardware android --stop-hours 64`, so the stores are still small for most of the run.
+
+| | Before | After |
+|---|---|---|
+| CPU for an encounter, ms, in the order of the runs | 5.54; 5.06; 5.24 | 4.84; 4.39; 4.75: **0.91** of the median |
+| Delivered by then, %; airtime, minutes a day | 7.03; 1.99 | 7.01; 1.98 |
+
 | Later step, by itself | Measure | Before | After |
 |---|---|---|---|
 | No filter by weight, and strata from a table | Microbenchmark: the blocks of 1,024 wanted copies in a store of 150,000, the best 3% of 800 concurrent runs, us | 1,770 | 1,410 |
