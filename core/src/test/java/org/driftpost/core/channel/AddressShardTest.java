@@ -8,6 +8,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.bouncycastle.util.Pack;
@@ -89,6 +90,25 @@ class AddressShardTest {
       office.fetch(sealReports());
       assertThat(office.receiveTexts()).hasSize(WRITER_COUNT);
     }
+  }
+
+  @Test
+  void searchOfARecordStopsAtEachReportOfAnyShardAndSkipsMostOthers() {
+    importIdleContacts(0, CONTACT_COUNT);
+    long[] addresses = new SplittableRandom(1).longs(100 * WRITER_COUNT).toArray();
+    List<Integer> reportIndexes = new ArrayList<>();
+    for (byte[] report : sealReports()) {
+      reportIndexes.add(99 * reportIndexes.size());
+      addresses[reportIndexes.get(reportIndexes.size() - 1)] = Envelope.getAddress(report, 0);
+    }
+
+    List<Integer> foundIndexes = new ArrayList<>();
+    for (int index = office.endpoint.findFirstExpected(addresses, 0);
+        index < addresses.length;
+        index = office.endpoint.findFirstExpected(addresses, index + 1)) {
+      foundIndexes.add(index);
+    }
+    assertThat(foundIndexes).containsAll(reportIndexes).hasSizeLessThan(2 * WRITER_COUNT);
   }
 
   @Test
