@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.store.RecordStore;
@@ -351,6 +352,13 @@ public final class CopyIndex {
       }
     }
     return slots;
+  }
+
+  /** Passes the addresses by slot, in arrays that must not change, with the count in each. */
+  public void forEachAddressBatch(ObjIntConsumer<long[]> action) {
+    for (int start = 0; start < size; start += EntryPages.PAGE_SLOT_COUNT) {
+      action.accept(entries.getPage(start), Math.min(EntryPages.PAGE_SLOT_COUNT, size - start));
+    }
   }
 
   /** Passes the slot of each {@link #URGENT} copy to {@code action}, which must move none. */

@@ -3,9 +3,8 @@ package org.driftpost.core.encounter;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntSupplier;
-import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -120,12 +119,9 @@ public final class CopyReceiver {
     }
 
     @Override
-    public void forEach(LongConsumer action) {
-      for (CopyIndex index : List.of(localCopies, privateCopies)) {
-        for (int slot = 0; slot < index.getSize(); slot++) {
-          action.accept(index.getAddress(slot));
-        }
-      }
+    public void forEachBatch(ObjIntConsumer<long[]> action) {
+      localCopies.forEachAddressBatch(action);
+      privateCopies.forEachAddressBatch(action);
     }
   }
 

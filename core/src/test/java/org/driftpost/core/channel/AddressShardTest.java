@@ -6,10 +6,9 @@ import static org.driftpost.core.channel.TestEndpoint.HOUR_SECONDS;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.address.AddressTable;
@@ -169,8 +168,12 @@ class AddressShardTest {
           }
 
           @Override
-          public void forEach(LongConsumer action) {
-            Arrays.stream(carriedAddresses.toArray()).forEach(action);
+          public void forEachBatch(ObjIntConsumer<long[]> action) {
+            long[] batch = new SplittableRandom(1).longs(1000).toArray();
+            for (int i = 0; i < carriedAddresses.size(); i++) {
+              batch[37 * i] = carriedAddresses.get(i);
+            }
+            action.accept(batch, 37 * (carriedAddresses.size() - 1) + 1);
           }
         };
     LongArrayList found = new LongArrayList();

@@ -23,7 +23,10 @@ public final class SharedItems {
   static final int REFERENCE_BITS = 30;
 
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
-  private static final int STRIPE_BITS = 8;
+
+  /** So few that a lookup finds the stripe's objects in the processor's cache. */
+  private static final int STRIPE_BITS = 4;
+
   static final int ABSENT = -1;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());

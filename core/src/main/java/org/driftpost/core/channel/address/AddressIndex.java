@@ -45,10 +45,21 @@ final class AddressIndex {
       return slot + 1 == slots.length ? 0 : slot + 1;
     }
 
+    long getFilterBit(long address) {
+      return filter[getFilterWord(address)] >>> address & 1;
+    }
+
+    /** Returns the filter's bits for a range within one aligned run of 64, without a branch. */
+    long applyFilter(long[] addresses, int start, int end) {
+      long bits = 0;
+      for (int i = start; i < end; i++) {
+        bits |= getFilterBit(addresses[i]) << i;
+      }
+      return bits;
+    }
+
     int findFirstMatch(long address) {
-      return (filter[getFilterWord(address)] >>> address & 1) == 0
-          ? NO_SLOT
-          : findMatch(address, getSlot(address));
+      return getFilterBit(address) == 0 ? NO_SLOT : findMatch(address, getSlot(address));
     }
 
     /** Returns the first slot from {@code start} with the bits of {@code address}, if any. */
@@ -155,6 +166,22 @@ final class AddressIndex {
       }
     }
     return null;
+  }
+
+  /** Appends those of the first {@code count} of {@code addresses} that {@link #find} finds. */
+  void collectOutstanding(long[] addresses, int count, LongArrayList found) {
+    for (int start = 0; start < count; start += Long.SIZE) {
+      long passedBits = 0;
+      for (Table table : tables) {
+        passedBits |= table.applyFilter(addresses, start, Math.min(count, start + Long.SIZE));
+      }
+      for (; passedBits != 0; passedBits &= passedBits - 1) {
+        long address = addresses[start + Long.numberOfTrailingZeros(passedBits)];
+        if (find(address) != null) {
+          found.add(address);
+        }
+      }
+    }
   }
 
   /** Returns false if {@link #find} would return null without deriving an address. */

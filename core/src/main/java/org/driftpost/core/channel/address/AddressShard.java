@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.address.AddressTable.Carried;
 import org.driftpost.core.channel.address.AddressTable.Match;
@@ -230,17 +229,13 @@ final class AddressShard {
   /** Appends the outstanding addresses of {@code carried} that are new since the last call. */
   void collectCarried(Carried carried, LongArrayList addresses) {
     AddressIndex index = addressIndex;
-    LongConsumer collector =
-        address -> {
-          if (index.find(address) != null) {
-            addresses.add(address);
-          }
-        };
     if (unscanned == null) {
-      carried.forEach(collector);
+      carried.forEachBatch((batch, count) -> index.collectOutstanding(batch, count, addresses));
     } else {
       for (LongArrayList list : List.of(following, unscanned)) {
-        Arrays.stream(list.buffer, 0, list.size()).filter(carried::contains).forEach(collector);
+        long[] batch =
+            Arrays.stream(list.buffer, 0, list.size()).filter(carried::contains).toArray();
+        index.collectOutstanding(batch, batch.length, addresses);
       }
     }
     unscanned = new LongArrayList(0);

@@ -4,7 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import org.driftpost.core.channel.address.AddressShard.Validity;
 import org.driftpost.core.channel.device.Channel;
 import org.driftpost.core.channel.device.Channels;
@@ -32,7 +32,8 @@ public final class AddressTable {
   public interface Carried {
     boolean contains(long address);
 
-    void forEach(LongConsumer action);
+    /** Passes all, in arrays that {@code action} must not change, with the count in each. */
+    void forEachBatch(ObjIntConsumer<long[]> action);
   }
 
   /** Ranking this many takes under 0.1 s. */
