@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.CompactCopies;
+import org.driftpost.core.encounter.wire.HintLevels;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -18,8 +19,8 @@ import org.driftpost.core.link.Link;
 import org.driftpost.core.model.MalformedDataException;
 
 /**
- * The body of a compact offer, answer or record of copies that decodes must survive another
- * encoding.
+ * The body of a compact offer, answer, or record of hints or copies that decodes must survive
+ * another encoding.
  */
 final class OfferFuzzTarget implements FuzzTarget {
   private static final OfferFormat FORMAT = OfferFormat.COMPACT;
@@ -58,6 +59,15 @@ final class OfferFuzzTarget implements FuzzTarget {
     runDecoder(() -> checkCopies(CompactCopies.decode(ByteBuffer.wrap(input))));
     runDecoder(() -> checkOffer(FORMAT.decodeOffer(ByteBuffer.wrap(input))));
     runDecoder(() -> checkAnswers(FORMAT.decodeAnswers(answeredOffer, ByteBuffer.wrap(input))));
+    runDecoder(
+        () -> checkLevels(HintLevels.decode(ByteBuffer.wrap(input)).expandOffered(ENTRY_COUNT)));
+  }
+
+  private void checkLevels(byte[] levels) {
+    byte[] record = HintLevels.encodeAnswered(levels);
+    HintLevels decoded =
+        record == null ? HintLevels.NONE : HintLevels.decode(ByteBuffer.wrap(getBody(record)));
+    assertThat(decoded.expandAnswered(answeredOffer)).isEqualTo(levels);
   }
 
   private static void checkOffer(Offer offer) {
