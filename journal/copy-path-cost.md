@@ -3,7 +3,7 @@
 ## Problem
 
 Over half of a replay's CPU time was outside selection and offers, and a quarter had no name. The goal was to remove half of that.
-**It was missed:** the changes below remove about a quarter of this part, and every one keeps `deliveries.csv`.
+**It was missed:** the changes below remove about a third of the items in the next table, or 10 to 12% of the nodes' time, and every one keeps `deliveries.csv`.
 
 All runs use `--hardware android`, seed 7 and async-profiler, on a shared AMD EPYC at a load of 30 to 65. Shares are of the nodes' threads.
 
@@ -47,9 +47,11 @@ The floors use unit costs measured on the same busy machine:
 | One loop tests a record's addresses, and deferred tasks run once for it | Yes | Receiving copies | 4.8 | 3.8 |
 | Frames are sealed and opened in reused buffers | Yes | `FrameCipher` | 7.3 to 8.2 | 7.2: within the noise |
 | That, retransmissions rebuilt from the records, and buffers allocated on demand | Yes | Allocation, MB an encounter | 2.01 | 1.79 |
-| The expiry scan reads a page at a time | Yes | `removeExpired` | 0.7 to 0.9 | 0.6 to 0.9: within the noise |
-| A record's items are read in one call, in which the simulated disk overlaps the misses | The call does, the gain does not | Reading items | 4.5 | 4.2; on `survey`, 5.1 to about 4.5 |
+| The expiry scan reads a page at a time | Yes | `removeExpired` | 0.7 to 0.9 | 0.6 to 0.9: within the noise. On `survey`, 1.3 to 0.9 |
+| A record's items are read in one call, in which the simulated disk overlaps the misses | The call does, the gain does not | Reading items | 4.5 | 4.2 |
 | A node keeps its tables if its thread continues with its next task | No | Building tables | 2.8 | 1.6 |
+| The scan for deliveries filters a page without branches (`survey` 0.05, hours 72 to 82, after the new selection) | Yes | That scan | 1.8 | 0.7 |
+| The shared items have 16 stripes instead of 256, whose objects stay in the cache (the same runs) | No | Looking up appended items | 2.5 | 1.9 |
 
 **The parities were the surprise.** The daily erasure rewrites the durable log, and each start reads it, so every byte passes two layouts three times a day. The loop looked as if it were vectorized. It was also 47% of a large office's opening.
 
@@ -58,7 +60,26 @@ finding the item among the tokens after its seek point (up to 120 in a run of va
 
 ## All together
 
-TOGETHER
+71f78463 against 7e1d690b, which lacks the last two rows above, and has others' changes that alter no delivery. Each pair ran concurrently on two threads each, from hour 72 to 97, and wrote the same `deliveries.csv`.
+
+| Scenario | The nodes' CPU seconds | Ratio | The process's, with the checkpoint's loading | Ratio |
+|---|---|---|---|---|
+| `highlands` 0.02, three pairs | 262 to 235; 257 to 230; 231 to 208 | 0.90 each | 372 to 345; 364 to 334; 336 to 313 | 0.93; 0.92; 0.93 |
+| `survey` 0.05, one pair | 992 to 872 | 0.88 | 1,168 to 1,040 | 0.89 |
+
+In the last pair X25519 and the salted pass took equal samples on both sides. Of its 12 points, the replay's own overhead gave about 2.5 (building tables, and the simulated disk), and code that a phone runs the rest.
+The parities gave 3.3, searches 1.5, the delivery test 1.0, the frames' cipher 0.8 and the expiry scan 0.5.
+
+**Alternating runs on a virtual machine of 32 cores did not confirm this.** Its host was busy, and the CPU time followed the wait for the host more than the commit. Seed 11, from hour 0, in the order of the runs:
+
+| Run | Commit | CPU ms an encounter | Waiting for the host, s | Ratio of the medians |
+|---|---|---|---|---|
+| `survey` 0.05 to 56 h, 32 threads | 71f78463 | 5.22; 5.57; 5.37 | 110; 175; 194 | |
+| | 3c111f77, without the delivery test and most of the buffers | 5.24; 5.51; 5.17 | 570; 399; 74 | 0.98 |
+| `survey` 0.02 to 100 h, 24 threads | 71f78463 | 6.28; 7.39; 6.07 | 7; 424; 44 | |
+| | 7e1d690b | 7.18; 6.93; 7.17 | 640; 590; 348 | **1.14** |
+
+Among the runs with like waits the new code took 3 to 6% less. Such a run also includes the compiler's warm-up, and days with small stores.
 
 ## What failed
 
@@ -80,5 +101,5 @@ TOGETHER
 |---|---|---|
 | Frames' cipher and X25519 | 8 to 11% | They are within 1.5 times the libraries' floor. A call costs 0.7 us before its first byte, and a BLE frame has at most 670 bytes |
 | Simulated disk | 8 to 9% | Each item is two to four random lines of a table that all nodes share. Without the sharing a phone of `survey` would take 9 MB |
-| Saving the state | 2.3% | It follows the number of changed copies. Fewer snapshots would take more simulated disk |
+| Saving the state | 2 to 3% | It follows the number of changed copies. Fewer snapshots would take more simulated disk |
 | Warming up | About 230 CPU seconds a run on 24 threads | The first day of `survey` 0.02 took 186 to 239 s there. A map of 2.5 times its size took 174 s on 4 threads. The threads run profiling code while the compiler's queue drains, and the compiler takes about 100 s itself. More compiler threads were not tried |
