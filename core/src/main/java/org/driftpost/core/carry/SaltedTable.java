@@ -19,6 +19,9 @@ final class SaltedTable {
   /** A link has space for 256 entries a bucket, which with this many includes the added ones. */
   private static final int MIN_BUCKET_COUNT = 256;
 
+  /** A larger table has twice the entries in a bucket, since a full phone holds several tables. */
+  private static final int MAX_SPARSE_BUCKET_COUNT = 1 << 17;
+
   private static final int SLOT_MASK = (1 << CopyIndex.SLOT_BITS) - 1;
   private static final int MAX_ADDED_COUNT = 16_384;
   private static final int BATCH_COUNT = 256;
@@ -63,7 +66,8 @@ final class SaltedTable {
     multiplier = (seed | 1) << PRODUCT_SHIFT;
     generation++;
     int entryCount = indexes.stream().mapToInt(CopyIndex::getSize).sum();
-    int bucketCount = Integer.highestOneBit(Math.max(MIN_BUCKET_COUNT, entryCount));
+    int maxBucketCount = Math.max(Math.min(entryCount, MAX_SPARSE_BUCKET_COUNT), entryCount / 2);
+    int bucketCount = Integer.highestOneBit(Math.max(MIN_BUCKET_COUNT, maxBucketCount));
     bucketBits = Integer.numberOfTrailingZeros(bucketCount);
     if (heads.length < bucketCount) {
       heads = new int[bucketCount];
