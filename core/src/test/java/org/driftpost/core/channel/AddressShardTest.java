@@ -9,7 +9,8 @@ import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.SplittableRandom;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.address.AddressTable;
@@ -93,6 +94,25 @@ class AddressShardTest {
   }
 
   @Test
+  void searchOfARecordStopsAtEachReportOfAnyShardAndSkipsMostOthers() {
+    importIdleContacts(0, CONTACT_COUNT);
+    long[] addresses = new SplittableRandom(1).longs(100 * WRITER_COUNT).toArray();
+    List<Integer> reportIndexes = new ArrayList<>();
+    for (byte[] report : sealReports()) {
+      reportIndexes.add(99 * reportIndexes.size());
+      addresses[reportIndexes.get(reportIndexes.size() - 1)] = Envelope.getAddress(report, 0);
+    }
+
+    List<Integer> foundIndexes = new ArrayList<>();
+    for (int index = office.endpoint.findFirstExpected(addresses, 0);
+        index < addresses.length;
+        index = office.endpoint.findFirstExpected(addresses, index + 1)) {
+      foundIndexes.add(index);
+    }
+    assertThat(foundIndexes).containsAll(reportIndexes).hasSizeLessThan(2 * WRITER_COUNT);
+  }
+
+  @Test
   void lookupsRankNothingAndMissNothingWhileANewDayIsRanked() {
     advanceToNextPeriod(DAY_SECONDS);
     clock.advanceSeconds(23 * HOUR_SECONDS);
@@ -150,8 +170,12 @@ class AddressShardTest {
           }
 
           @Override
-          public void forEach(LongConsumer action) {
-            Arrays.stream(carriedAddresses.toArray()).forEach(action);
+          public void forEachBatch(ObjIntConsumer<long[]> action) {
+            long[] batch = new SplittableRandom(1).longs(1000).toArray();
+            for (int i = 0; i < carriedAddresses.size(); i++) {
+              batch[37 * i] = carriedAddresses.get(i);
+            }
+            action.accept(batch, 37 * (carriedAddresses.size() - 1) + 1);
           }
         };
     LongArrayList found = new LongArrayList();
