@@ -6,7 +6,7 @@
 
 **Cause.** South replaced phone A by B, and removed the teammate before it could report B's end. North knew only A, and bound C. An office's offer was followed only if that office had introduced the contact's present device, so whichever of B and C came second stayed a question.
 
-**Fix.** If two offices have each replaced a former device, the device whose first Bind is later wins. The other becomes a former device, so both orders of arrival give one state. A held device with an earlier offer stays a question.
+**Fix, since undone.** If two offices have each replaced a former device, the device whose first Bind is later wins. The other becomes a former device, so both orders of arrival give one state. A held device with an earlier offer stays a question.
 
 | Attempt | Result |
 |---|---|
@@ -17,4 +17,6 @@
 
 **Cost.** It compares two offices' clocks. A worker with one phone at each office has one contact, on the later phone.
 
-**Test.** `TwoOfficeConvergenceTest.teammateReachesAPhoneAfterTwoReplacementsAndTransfers`.
+**Still open.** That fix took a shared former device as proof of one worker, and so gave a contact to another worker's phone after a wrong card ([XC1](XC4.md)). Without a correction, no fact tells that from a stolen phone, and names do not tell namesakes apart. The contact shows `replacement_offered`, and the owner decides.
+
+**Tests.** `TwoOfficeConvergenceTest.teammateReachesAPhoneAfterTwoReplacementsAndTransfers` and `teammateReachesAPhoneThatReplacesADepartedOne` are expected to fail.

@@ -11,11 +11,13 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.driftpost.core.model.RefusedException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random histories in which workers have a row at either office, at both or at none. Each office
@@ -37,6 +39,7 @@ class TwoOfficeConvergenceTest extends OfficeFixture {
   private final Map<String, TestEndpoint> phonesById = new TreeMap<>();
   private final List<Retirement> retirements = new ArrayList<>();
   private final List<String> history = new ArrayList<>();
+  private boolean hasWrongCards;
 
   static LongStream listSeeds() {
     return OfficeConvergenceTest.selectSeeds(4);
@@ -63,18 +66,35 @@ class TwoOfficeConvergenceTest extends OfficeFixture {
     checkRetiredPhones();
   }
 
-  /** See journal/bugs/WR2.md. */
   @ParameterizedTest
-  @ValueSource(longs = {7082, 90_062})
-  void teammateReachesAPhoneAfterTwoReplacementsAndTransfers(long seed) {
+  @MethodSource("listSeeds")
+  void wrongCardsJoinNoWorkers(long seed) {
+    hasWrongCards = true;
+
     teammatesAreReachableAndRetiredPhonesReadNothing(seed);
+
+    checkPrivateRecipients();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/WR2.md", withExceptions = AssertionError.class)
+  void teammateReachesAPhoneAfterTwoReplacementsAndTransfers() {
+    teammatesAreReachableAndRetiredPhonesReadNothing(7082);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/WR2.md", withExceptions = AssertionError.class)
+  void teammateReachesAPhoneThatReplacesADepartedOne() {
+    teammatesAreReachableAndRetiredPhonesReadNothing(90_062);
   }
 
   private void runStep(SplittableRandom random) {
     String id = WORKER_IDS.get(random.nextInt(WORKER_IDS.size()));
     TestEndpoint office = offices.get(random.nextInt(offices.size()));
-    int choice = random.nextInt(10);
-    if (choice < 3) {
+    int choice = random.nextInt(hasWrongCards ? 13 : 10);
+    if (choice >= 10) {
+      scanWrongCard(office, id, random);
+    } else if (choice < 3) {
       addWorker(office, id);
     } else if (choice < 5) {
       removeWorkers(office, List.of(id));
@@ -114,10 +134,34 @@ class TwoOfficeConvergenceTest extends OfficeFixture {
     office.getMessenger().getOffice().removeStaff(ids);
   }
 
+  /** Two workers get new phones, and that of {@code id} first scans the other's card. */
+  private void scanWrongCard(TestEndpoint office, String id, SplittableRandom random) {
+    String neighbourId = WORKER_IDS.get(random.nextInt(WORKER_IDS.size()));
+    if (id.equals(neighbourId) || !hasRow(office, id) || !hasRow(office, neighbourId)) {
+      return;
+    }
+    List<TestEndpoint> employers = issuePhone(id);
+    List<TestEndpoint> neighbourEmployers = issuePhone(neighbourId);
+    TestEndpoint phone = phonesById.get(id);
+    int hourCount = random.nextInt(6);
+    history.add(
+        id + " scans " + neighbourId + " of " + getTeamName(office) + ", " + hourCount + " h");
+    office.fetch(scanCard(phone, office, neighbourId).takeEnvelopes());
+    exchangeAll(hourCount, phone);
+    employers.forEach(employer -> useCard(employer, id));
+    exchangeAll(random.nextInt(6));
+    neighbourEmployers.forEach(employer -> useCard(employer, neighbourId));
+  }
+
   private void replacePhone(String id) {
+    issuePhone(id).forEach(office -> useCard(office, id));
+  }
+
+  /** Replaces the phone at each office that has the worker, and returns those offices. */
+  private List<TestEndpoint> issuePhone(String id) {
     List<TestEndpoint> employers = offices.stream().filter(office -> hasRow(office, id)).toList();
     if (employers.isEmpty()) {
-      return;
+      return employers;
     }
     history.add("replace " + id);
     TestEndpoint replaced = phonesById.put(id, createPhone());
@@ -125,8 +169,28 @@ class TwoOfficeConvergenceTest extends OfficeFixture {
     for (TestEndpoint office : employers) {
       office.getMessenger().replaceContact(id);
       recordRetirement(office, replaced);
-      useCard(office, id);
     }
+    return employers;
+  }
+
+  /** Writes to each name that finds a colleague, including the former names of a merged contact. */
+  private void checkPrivateRecipients() {
+    for (TestEndpoint sender : phonesById.values()) {
+      for (String id : WORKER_IDS) {
+        try {
+          sender.send(id, "for " + id);
+        } catch (RefusedException refusal) {
+          assertThat(refusal.getCode()).isIn("contact_blocked", "unknown_contact");
+        }
+      }
+    }
+    settle();
+    phonesById.forEach(
+        (id, phone) ->
+            assertThat(phone.receiveAllTexts())
+                .as(() -> "wrong reader " + id + " after " + describeState())
+                .filteredOn(text -> text.startsWith("for "))
+                .allMatch(("for " + id)::equals));
   }
 
   private void recordRetirement(TestEndpoint office, TestEndpoint retired) {

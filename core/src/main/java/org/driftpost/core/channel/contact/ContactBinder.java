@@ -127,6 +127,7 @@ record ContactBinder(
       if (other.findPresentEntry() != null) {
         invitations.requireHandshake();
         voidDevice(other);
+        markMisbound(other, deviceId);
         invite(other);
       }
     }
@@ -289,6 +290,7 @@ record ContactBinder(
       retireDevice(contact);
       contact.deviceId = deviceId;
       contact.formerDeviceIds.remove((Long) deviceId);
+      contact.misboundDeviceIds.remove((Long) deviceId);
       // Others' reports also hold a device that an invitation has connected: a thief can use one.
       List<Fact> retirements = rules.facts().listRetirements(deviceId);
       retirements.removeIf(retire -> retire.getLog().issuerId() != rules.ownId());
@@ -314,14 +316,6 @@ record ContactBinder(
     }
     ContactRecord issuer = origin == null ? null : rules.findContact(origin.getLog().issuerId());
     contact.introducerId = issuer == null ? 0 : issuer.id;
-  }
-
-  /** Records an offered device as replaced, as if it had been accepted before the present one. */
-  void skipDevice(ContactRecord contact, long deviceId) {
-    List<Fact> offers = rules.listSuccessors(contact);
-    offers.removeIf(bind -> bind.getDeviceId() != deviceId);
-    contact.dismiss(offers);
-    addFormerDevice(contact, deviceId);
   }
 
   /** An office repeats its own replacements after a restore. */
@@ -366,10 +360,25 @@ record ContactBinder(
     removeInvitations(contact);
     if (contact.deviceId != 0) {
       addFormerDevice(contact, contact.deviceId);
+      markMisboundDevices(contact);
       contact.invitationSerial = contacts.getBlockSerial() + 1;
     }
     contact.deviceId = 0;
     contact.introducerId = 0;
+  }
+
+  /** Unlinks the former devices that the origin's issuer has misbound. Returns whether any was. */
+  boolean markMisboundDevices(ContactRecord contact) {
+    Fact origin = contact.origin;
+    List<Long> deviceIds = new ArrayList<>(contact.formerDeviceIds);
+    deviceIds.removeIf(id -> origin == null || !rules.facts().isMisbound(origin, id));
+    deviceIds.forEach(id -> markMisbound(contact, id));
+    return !deviceIds.isEmpty();
+  }
+
+  private static void markMisbound(ContactRecord contact, long deviceId) {
+    contact.formerDeviceIds.remove((Long) deviceId);
+    addBounded(contact.misboundDeviceIds, deviceId);
   }
 
   void block(ContactRecord contact) {
@@ -443,10 +452,14 @@ record ContactBinder(
   }
 
   private static void addFormerDevice(ContactRecord contact, long deviceId) {
-    contact.formerDeviceIds.remove((Long) deviceId);
-    contact.formerDeviceIds.add(0, deviceId);
-    if (contact.formerDeviceIds.size() > MAX_FORMER_DEVICES) {
-      contact.formerDeviceIds.remove(MAX_FORMER_DEVICES);
+    addBounded(contact.formerDeviceIds, deviceId);
+  }
+
+  private static void addBounded(List<Long> deviceIds, long deviceId) {
+    deviceIds.remove((Long) deviceId);
+    deviceIds.add(0, deviceId);
+    if (deviceIds.size() > MAX_FORMER_DEVICES) {
+      deviceIds.remove(MAX_FORMER_DEVICES);
     }
   }
 
@@ -475,6 +488,9 @@ record ContactBinder(
         addFormerDevice(primary, formerId);
       }
     }
+    duplicate.misboundDeviceIds.stream()
+        .filter(id -> !primary.listDeviceIds().contains(id))
+        .forEach(id -> markMisbound(primary, id));
     contacts.delete(duplicate);
   }
 }

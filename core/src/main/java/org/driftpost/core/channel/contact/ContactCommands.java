@@ -272,7 +272,7 @@ public record ContactCommands(
     }
     contact.status = Status.REMOVED;
     contact.formerNames.clear();
-    if (!contact.listDeviceIds().isEmpty()) {
+    if (contact.hasDevices() || !contact.misboundDeviceIds.isEmpty()) {
       binder.block(contact);
     }
     contacts.save(contact);

@@ -37,6 +37,8 @@ final class ContactRecord {
   /** In the byte of the status. */
   private static final int HAS_EARLIER_BLOCKS = 0x40;
 
+  private static final int HAS_MISBOUND_DEVICES = 0x20;
+
   private static final int MAX_EARLIER_BLOCK_COUNT = 16;
 
   /** Random and nonzero. Messages and drafts refer to it. */
@@ -59,6 +61,12 @@ final class ContactRecord {
 
   /** The devices that the owner has replaced, the latest first. */
   final List<Long> formerDeviceIds = new ArrayList<>(0);
+
+  /**
+   * The devices that it had because another worker used its card. They never were this person's,
+   * and so are no former devices.
+   */
+  final List<Long> misboundDeviceIds = new ArrayList<>(0);
 
   /**
    * The device that has used its outdated invitation, or 0. The owner, or a lost disk, may have
@@ -213,11 +221,17 @@ final class ContactRecord {
   void encode(ByteBuffer output) {
     boolean hasEarlierBlocks = earlierBlockSerials.length > 0;
     output.put((byte) VERSION).putLong(id);
-    output.put((byte) (status.ordinal() | (hasEarlierBlocks ? HAS_EARLIER_BLOCKS : 0)));
+    int flags =
+        (hasEarlierBlocks ? HAS_EARLIER_BLOCKS : 0)
+            | (misboundDeviceIds.isEmpty() ? 0 : HAS_MISBOUND_DEVICES);
+    output.put((byte) (status.ordinal() | flags));
     if (hasEarlierBlocks) {
       Fields.putIntList(output, earlierBlockSerials);
     }
     Fields.putString(output, name);
+    if (!misboundDeviceIds.isEmpty()) {
+      Ids.encode(output, misboundDeviceIds);
+    }
     output.putLong(deviceId).putLong(introducerId);
     Fields.putVarints(output, claimantId, usedHandshakeId, invitationSerial);
     Fields.putVarints(output, blockSerial, unblockSerial, blockIncarnation, formerNames.size());
@@ -244,8 +258,13 @@ final class ContactRecord {
     int[] earlierBlocks = (flags & HAS_EARLIER_BLOCKS) == 0 ? new int[0] : Fields.getIntList(input);
     ContactRecord contact =
         new ContactRecord(
-            id, Status.values()[flags & ~HAS_EARLIER_BLOCKS], Fields.getString(input));
+            id,
+            Status.values()[flags & ~(HAS_EARLIER_BLOCKS | HAS_MISBOUND_DEVICES)],
+            Fields.getString(input));
     contact.earlierBlockSerials = earlierBlocks;
+    if ((flags & HAS_MISBOUND_DEVICES) != 0) {
+      contact.misboundDeviceIds.addAll(Ids.decode(input));
+    }
     contact.deviceId = input.getLong();
     contact.introducerId = input.getLong();
     contact.claimantId = Fields.getLongVarint(input);

@@ -38,6 +38,7 @@ final class ContactStore {
     SUBJECT,
     DEVICE,
     FORMER_DEVICE,
+    MISBOUND_DEVICE,
     CLAIMANT,
     NAME,
     FORMER_NAME,
@@ -156,6 +157,10 @@ final class ContactStore {
 
   List<ContactRecord> listByFormerDevice(long deviceId) {
     return list(Field.FORMER_DEVICE, deviceId);
+  }
+
+  List<ContactRecord> listByMisboundDevice(long deviceId) {
+    return list(Field.MISBOUND_DEVICE, deviceId);
   }
 
   /** Returns a new list of the contacts that have or had the device. */
@@ -334,6 +339,7 @@ final class ContactStore {
     contact.aliasIds.forEach(id -> keys.add(Field.ID.ordinal(), id));
     contact.subjects.forEach(subject -> keys.add(Field.SUBJECT.ordinal(), subject));
     contact.formerDeviceIds.forEach(id -> keys.add(Field.FORMER_DEVICE.ordinal(), id));
+    contact.misboundDeviceIds.forEach(id -> keys.add(Field.MISBOUND_DEVICE.ordinal(), id));
     if (contact.deviceId != 0) {
       keys.add(Field.DEVICE.ordinal(), contact.deviceId);
     }

@@ -319,9 +319,13 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
 
   /**
    * Returns whether the issuer of {@code bind} knows the contact as another subject, from which the
-   * device has passed to this one. An issuer that does not may name a stolen device.
+   * device has passed to this one, or a misbound device links them. An issuer that does not may
+   * name a stolen device.
    */
   private boolean isEarlierUser(ContactRecord contact, Fact bind) {
+    if (facts.isLinkedByMistake(contact.getBinding(), bind)) {
+      return true;
+    }
     if (!bind.hasEarlierUser()) {
       return false;
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.StaffEntry;
 import org.driftpost.core.channel.device.Device;
@@ -105,6 +106,9 @@ record GroupSigner(
         retire(issuer, subject, contact, formerId);
       }
     }
+    for (long misboundId : isList || member == null ? List.<Long>of() : contact.misboundDeviceIds) {
+      retireIfMisstated(issuer, subject, contact, misboundId);
+    }
     long[] earlierUsers = isList ? Fields.NO_LONGS : listEarlierUsers(contact, contact.deviceId);
     for (long user : earlierUsers) {
       retireEarlierUser(issuer, group != null, user, contact.deviceId);
@@ -138,12 +142,23 @@ record GroupSigner(
         : entry.name();
   }
 
+  /** A log that has retired the device before the mistake was known still links the two people. */
+  private void retireIfMisstated(
+      FactIssuer issuer, long subject, ContactRecord contact, long misboundId) {
+    Member member = Objects.requireNonNull(issuer.findMember(subject));
+    List<Fact> stated = member.select(fact -> fact.getDeviceId() == misboundId);
+    if (!stated.isEmpty() && !stated.get(stated.size() - 1).isMisbound()) {
+      retire(issuer, subject, contact, misboundId);
+    }
+  }
+
   /** A Retire alone would add an absent subject to a team, as one that awaits a device. */
-  private static void retireEarlierUser(
-      FactIssuer issuer, boolean isTeam, long subject, long deviceId) {
+  private void retireEarlierUser(FactIssuer issuer, boolean isTeam, long subject, long deviceId) {
     Member user = issuer.findMember(subject);
     if (user == null || !(user.isPresent() || user.isRetired(deviceId))) {
-      issuer.retire(subject, deviceId);
+      ContactRecord contact = rules.contacts().findBySubject(subject);
+      issuer.addRetire(
+          Fact.Kind.RETIRE, subject, deviceId, contact != null && isMisbound(contact, deviceId));
       if (isTeam) {
         issuer.remove(subject);
       }
@@ -178,11 +193,23 @@ record GroupSigner(
   }
 
   void retire(FactIssuer issuer, long subject, ContactRecord contact, long deviceId) {
-    issuer.retire(subject, deviceId, listEarlierUsers(contact, deviceId));
+    addRetire(issuer, Fact.Kind.RETIRE, subject, contact, deviceId);
   }
 
   void suspend(FactIssuer issuer, long subject, ContactRecord contact) {
-    issuer.suspend(subject, contact.deviceId, listEarlierUsers(contact, contact.deviceId));
+    addRetire(issuer, Fact.Kind.SUSPEND, subject, contact, contact.deviceId);
+  }
+
+  private void addRetire(
+      FactIssuer issuer, Fact.Kind kind, long subject, ContactRecord contact, long deviceId) {
+    boolean isMisbound = isMisbound(contact, deviceId);
+    long[] earlierUsers = isMisbound ? Fields.NO_LONGS : listEarlierUsers(contact, deviceId);
+    issuer.addRetire(kind, subject, deviceId, isMisbound, earlierUsers);
+  }
+
+  private boolean isMisbound(ContactRecord contact, long deviceId) {
+    return contact.misboundDeviceIds.contains(deviceId)
+        || (contact.origin != null && rules.facts().isMisbound(contact.origin, deviceId));
   }
 
   /** Returns the replaced devices that facts name, the oldest first. */
@@ -201,9 +228,14 @@ record GroupSigner(
             : deriveLeaveToken(group, group.creatorKey, ownBind.getPosition()));
   }
 
-  /** Returns the subjects of the other contacts for which the owner has replaced the device. */
+  /**
+   * Returns the subjects of the other contacts for which the owner has replaced the device. Release
+   * 0.5.0 ignores {@link Fact#isMisbound}, and so needs those subjects too.
+   */
   private long[] listEarlierUsers(ContactRecord contact, long deviceId) {
-    return rules.contacts().listByFormerDevice(deviceId).stream()
+    return Stream.concat(
+            rules.contacts().listByFormerDevice(deviceId).stream(),
+            rules.contacts().listByMisboundDevice(deviceId).stream())
         .filter(other -> !other.equals(contact))
         .flatMap(other -> other.subjects.stream())
         .mapToLong(Long::longValue)

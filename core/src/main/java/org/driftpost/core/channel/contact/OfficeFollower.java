@@ -1,7 +1,6 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
@@ -22,20 +21,16 @@ record OfficeFollower(
     if (origin == null || !contact.isAccepted()) {
       return;
     }
+    if (commands.binder().markMisboundDevices(contact)) {
+      contacts.save(contact);
+    }
     waivers.reconcileContact(contact);
     Fact offer = findOfficeOffer(contact);
-    boolean isConcurrent = offer != null && isConcurrentReplacement(contact, origin, offer);
-    boolean isOutdated =
-        offer != null && isConcurrent && getFirstBindSeconds(offer) < getFirstBindSeconds(origin);
-    if (offer != null && isOutdated && rules.listHolds(contact).isEmpty()) {
-      store.requireSpace(0);
-      commands.binder().skipDevice(contact, offer.getDeviceId());
-      contacts.save(contact);
-    } else if (offer != null
-        && ((isConcurrent && !isOutdated) || isSameWorker(contact, origin, offer))) {
+    if (offer != null && isSameWorker(contact, origin, offer)) {
       commands.acceptIfConnectable(contact, offer);
       removeNameSuffix(contact, offer.getProfile().name());
-    } else if (rules.offices().isRevoked(origin.getLog().issuerId())) {
+    } else if (rules.offices().isRevoked(origin.getLog().issuerId())
+        && !rules.facts().isMisbound(origin)) {
       transferToOtherOffice(contact);
     }
   }
@@ -47,26 +42,6 @@ record OfficeFollower(
   private boolean isSameWorker(ContactRecord contact, Fact origin, Fact offer) {
     long officeId = offer.getLog().issuerId();
     return origin.getLog().issuerId() == officeId || hasIntroduced(officeId, contact.deviceId);
-  }
-
-  /**
-   * Returns whether two offices have each replaced a former device of the contact, and neither
-   * names the other's result. An office tells a removed worker nothing, so the later device counts.
-   */
-  private boolean isConcurrentReplacement(ContactRecord contact, Fact origin, Fact offer) {
-    long officeId = offer.getLog().issuerId();
-    return rules.isOffice(origin.getLog().issuerId())
-        && !isSameWorker(contact, origin, offer)
-        && contact.formerDeviceIds.stream().anyMatch(id -> hasIntroduced(officeId, id));
-  }
-
-  /** A regrouping binds a device again, and must not make it the later one. */
-  private long getFirstBindSeconds(Fact bind) {
-    return rules.facts().listSubjects(bind.getLog().issuerId(), List.of(bind.getSubject())).stream()
-        .map(member -> member.findFirstBind(bind.getDeviceId()))
-        .filter(Objects::nonNull)
-        .mapToLong(first -> first.getProfile().seconds())
-        .reduce(bind.getProfile().seconds(), Math::min);
   }
 
   private boolean hasIntroduced(long officeId, long deviceId) {

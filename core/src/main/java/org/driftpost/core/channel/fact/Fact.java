@@ -65,6 +65,9 @@ public final class Fact {
           .thenComparing(Fact::getKind)
           .thenComparingLong(Fact::getHash);
 
+  /** In the byte that follows the time of a Retire or a Suspend. */
+  private static final int MISBOUND_FLAG = 1;
+
   private static final int HASH_BYTES = 6;
   private static final String ELLIPSIS = "…";
   private static final byte[] NO_BYTES = new byte[0];
@@ -75,6 +78,7 @@ public final class Fact {
   private final byte[] signature;
   private final boolean isLocal;
   private final boolean isVoid;
+  private final boolean isMisbound;
   private final long hash;
   private final Kind kind;
   private final long position;
@@ -114,6 +118,7 @@ public final class Fact {
     deviceId = kind == Kind.BIND ? Fields.hash64(profile.key()) : isRetire() ? input.getLong() : 0;
     boolean isEnd = isRetire() || kind == Kind.REMOVE;
     endSeconds = isEnd && input.remaining() >= Integer.BYTES ? input.getInt() : 0;
+    isMisbound = isRetire() && input.hasRemaining() && (input.get() & MISBOUND_FLAG) != 0;
     if (position < 0 || (kind == Kind.LEAVE && parents.length != 1)) {
       throw new BufferUnderflowException();
     }
@@ -147,8 +152,18 @@ public final class Fact {
         });
   }
 
-  static Fact createRetire(Header header, Kind kind, long deviceId, long seconds) {
-    return header.createFact(kind, output -> putEndSeconds(output.putLong(deviceId), seconds));
+  static Fact createRetire(
+      Header header, Kind kind, long deviceId, long seconds, boolean isMisbound) {
+    return header.createFact(
+        kind,
+        output -> {
+          output.putLong(deviceId);
+          if (isMisbound) {
+            output.putInt((int) seconds).put((byte) MISBOUND_FLAG);
+          } else {
+            putEndSeconds(output, seconds);
+          }
+        });
   }
 
   static Fact createRemove(Header header, long seconds) {
@@ -252,6 +267,16 @@ public final class Fact {
   /** Returns whether it is a Retire or a Suspend. */
   public boolean isRetire() {
     return kind == Kind.RETIRE || kind == Kind.SUSPEND;
+  }
+
+  /** Returns whether this Retire or Suspend states that the device never was its subject's. */
+  public boolean isMisbound() {
+    return isMisbound;
+  }
+
+  /** Returns whether {@code other} has the same issuer and subject, in any log. */
+  public boolean hasSameSubject(@Nullable Fact other) {
+    return other != null && log.issuerId() == other.log.issuerId() && subject == other.subject;
   }
 
   /** In an office's log other than a list, only release 0.5.0 has issued such a fact. */

@@ -90,15 +90,15 @@ public final class FactIssuer {
 
   /** The device 0 makes a subject that has had none await one. */
   public Fact retire(long subject, long deviceId, long... earlierUsers) {
-    return add(
-        Fact.createRetire(
-            createHeader(subject, 0, earlierUsers), Kind.RETIRE, deviceId, endSeconds));
+    return addRetire(Kind.RETIRE, subject, deviceId, false, earlierUsers);
   }
 
-  public Fact suspend(long subject, long deviceId, long... earlierUsers) {
+  /** {@code kind} is Retire or Suspend, and {@code isMisbound} sets {@link Fact#isMisbound}. */
+  public Fact addRetire(
+      Kind kind, long subject, long deviceId, boolean isMisbound, long... earlierUsers) {
     return add(
         Fact.createRetire(
-            createHeader(subject, 0, earlierUsers), Kind.SUSPEND, deviceId, endSeconds));
+            createHeader(subject, 0, earlierUsers), kind, deviceId, endSeconds, isMisbound));
   }
 
   public Fact remove(long subject) {
