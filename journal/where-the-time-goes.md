@@ -192,3 +192,4 @@ And after it:
 
 3. What do the changes gain on those three, and on `highlands`? They were tuned on small maps and in the model, where a false match or a large store hardly shows.
 4. Is the longest chain with 20 gateways shorter than 0.5.0's on the same inputs? It passes through several districts' gateways, so no small map has it.
+5. Does announcing a zone on arrival gain enough on `harvest` to justify what contacts learn from it? The model's gain is as large as its noise.
