@@ -226,6 +226,75 @@ class CardTest extends OfficeFixture {
     assertThat(describeContacts(bina)).containsExactly("North INVITATION_USED");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierContactMovesToItsOwnRow(boolean receivesProbe) {
+    TestEndpoint bina = connectEarlierContact();
+    north.send("earlier", "before");
+    bina.send("North", "pending");
+    bina.takeEnvelopes();
+    north.fetch(scanCard(bina, north, "asha").takeEnvelopes());
+    north.restart();
+
+    scanCard(bina, north, "bina");
+    if (receivesProbe) {
+      bina.fetch(north.takeEnvelopes());
+    }
+    settle();
+    TestEndpoint asha = scanCard(createPhone(), north, "asha");
+    north.send("earlier", "after");
+    exchangeAll(3 * SETTLE_HOURS);
+
+    assertThat(asha.receiveTexts()).isEmpty();
+    assertThat(bina.receiveTexts()).containsExactly("before", "after");
+    assertThat(describeInbox(north)).containsExactly("Bina: pending");
+    assertThat(north.receiveTexts()).containsExactly("pending");
+    assertThat(north.getMessenger().findContact("earlier").name()).isEqualTo("Bina");
+    assertEachIsItself(asha, bina);
+  }
+
+  @Test
+  void earlierContactDoesNotConnectAsTheNeighbourAfterAVoidCard() {
+    TestEndpoint bina = connectEarlierContact();
+    String voidCard = getWorker(north, "bina").card();
+    north.getMessenger().replaceContact("Bina");
+    north.send("Asha", "for Asha");
+    north.fetch(scanCard(bina, north, "asha").takeEnvelopes());
+
+    bina.getMessenger().acceptInvitation("", voidCard);
+    bina.send("North", "bina");
+    exchangeAll(4 * SETTLE_HOURS);
+
+    assertThat(bina.receiveTexts()).isEmpty();
+    assertThat(north.receiveTexts()).isEmpty();
+    assertThat(describeContacts(bina)).containsExactly("North INVITATION_USED");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/XC3.md", withExceptions = AssertionError.class)
+  void ownCardConnectsAfterTheNeighboursIsReplaced() {
+    putRows(north, createRow("Asha", "Red", ""), createRow("Bina", "Blue", ""));
+    TestEndpoint bina = scanCard(createPhone(), north, "asha");
+    north.fetch(bina.takeEnvelopes());
+    scanCard(bina, north, "bina");
+
+    north.getMessenger().replaceContact("Asha");
+    settle();
+
+    assertThat(describeContacts(bina)).containsExactlyInAnyOrder("All", "Blue", "North");
+  }
+
+  /** Returns a phone that North has as the contact "earlier" from before the sheet. */
+  private TestEndpoint connectEarlierContact() {
+    TestEndpoint phone = createPhone();
+    phone
+        .getMessenger()
+        .acceptInvitation("North", north.getMessenger().createInvitation("earlier"));
+    settle();
+    putRows(north, createRow("Asha", "Red", ""), createRow("Bina", "Blue", ""));
+    return phone;
+  }
+
   @Test
   void alarmDoesNotWaitForTheAnswerToASecondCard() {
     putRows(north, createRow("Asha", "Red", ""), createRow("Bina", "Blue", ""));

@@ -49,7 +49,7 @@ record CardChanges(
     for (ContactRecord user : contacts.listUsers(office.getId())) {
       if (user.officeDeviceId == office.getId()
           && user.workerTag != tag
-          && !office.hasKeys()
+          && (!office.hasKeys() || office.hasAcceptedInvitation())
           && binder.findRejectedInvitation(user) == null) {
         return new CardChange(user.workerTag, tag);
       }

@@ -250,13 +250,53 @@ record ContactBinder(
     contact.idempotencyKeyHash = 0;
     contact.claimantId = 0;
     store.reserveSpace(0);
-    // The older contact stays, unless this one has had an earlier device.
     ContactRecord holder = rules.findUsableContact(deviceId);
-    ContactRecord primary =
-        holder != null && contact.deviceId == 0 && contact.formerDeviceIds.isEmpty()
+    connectDevice(
+        contact,
+        holder != null && contact.deviceId == 0 && !awaitsConfirmation(contact, holder)
             ? holder
-            : contact;
-    String nextName = name == null || name.isEmpty() ? contact.name : name;
+            : null,
+        name == null || name.isEmpty() ? contact.name : name,
+        deviceId);
+  }
+
+  /**
+   * Returns whether the row stays apart from an earlier contact of its device, since the phone can
+   * still give the card up as a neighbour's. A contact that has the row's name is that worker.
+   */
+  private boolean awaitsConfirmation(ContactRecord worker, ContactRecord earlier) {
+    Device device = devices.find(earlier.deviceId);
+    return worker.staffEntry != null
+        && earlier.staffEntry == null
+        && earlier.isAccepted()
+        && !earlier.name.equals(worker.staffEntry.name())
+        && device != null
+        && device.getSession().getState() != Session.State.ESTABLISHED;
+  }
+
+  /** Merges a row and the earlier contact of its device once the card has connected, and saves. */
+  void mergeConfirmedRow(ContactRecord worker) {
+    if (worker.findPresentEntry() == null) {
+      return;
+    }
+    for (ContactRecord earlier : contacts.listByDevice(worker.deviceId)) {
+      if (earlier.staffEntry == null
+          && earlier.isAccepted()
+          && !rules.isHeld(earlier)
+          && !rules.isHeld(worker)
+          && !awaitsConfirmation(worker, earlier)) {
+        store.reserveSpace(0);
+        connectDevice(worker, earlier, worker.name, worker.deviceId);
+        return;
+      }
+    }
+  }
+
+  /** The older contact {@code holder} stays, unless this one has had an earlier device. Saves. */
+  private void connectDevice(
+      ContactRecord contact, @Nullable ContactRecord holder, String name, long deviceId) {
+    ContactRecord primary = holder != null && contact.formerDeviceIds.isEmpty() ? holder : contact;
+    String nextName = name;
     if (contact.staffEntry != null && primary.name.equals(contact.staffEntry.name())) {
       // The row's namesake was the worker's own earlier contact.
       nextName = primary.name;
@@ -297,7 +337,7 @@ record ContactBinder(
       contact.dismiss(retirements);
     }
     for (ContactRecord other : contacts.listByDevice(deviceId)) {
-      if (other.equals(contact)) {
+      if (other.equals(contact) || awaitsConfirmation(contact, other)) {
         continue;
       }
       if (other.isBlocked() && origin == null) {

@@ -155,6 +155,10 @@ public record ContactCommands(
         suffix == null ? null : cardChanges.computeChange(device, suffix.workerTag());
     ContactRecord contact = known != null ? known : groupCommands.createContact(name);
     if (device != null && cardChange != null) {
+      if (device.getCardChange() == null && device.hasKeys()) {
+        // A channel from before the cards would reconnect without the office's word on the row.
+        devices.eraseKeys(device);
+      }
       device.setCardChange(cardChange);
       devices.save(device);
     }

@@ -61,6 +61,7 @@ record ContactReconciler(
       binder.mergeDepartedRow(marked);
       cardChanges.reconcileContact(marked);
       binder.reconcileInvitations(marked);
+      binder.mergeConfirmedRow(contacts.getIncludingRemoved(contactId));
     }
     ContactRecord contact = contacts.find(contactId);
     if (contact == null) {

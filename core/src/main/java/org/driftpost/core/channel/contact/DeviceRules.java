@@ -160,14 +160,17 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
     return retire.getLog().issuerId() == ownId && retire.getLog().id() == ownId;
   }
 
-  /** Returns the accepted contact that has the device and is not held, or null. */
+  /** Returns the accepted contact that has the device and is not held, a row first; or null. */
   @Nullable ContactRecord findUsableContact(long deviceId) {
+    ContactRecord usable = null;
     for (ContactRecord contact : contacts.listByDevice(deviceId)) {
-      if (contact.isAccepted() && !isHeld(contact)) {
-        return contact;
+      if ((usable == null || (usable.staffEntry == null && contact.staffEntry != null))
+          && contact.isAccepted()
+          && !isHeld(contact)) {
+        usable = contact;
       }
     }
-    return null;
+    return usable;
   }
 
   /** Returns the contact by which the owner knows the device best, of any status; or null. */
@@ -356,6 +359,9 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
     if (contact.deviceId != deviceId) {
       return contact.isAccepted() ? 1 : 0;
     }
-    return contact.isAccepted() ? (isHeld(contact) ? 4 : 5) : contact.isBlocked() ? 3 : 2;
+    if (!contact.isAccepted()) {
+      return contact.isBlocked() ? 3 : 2;
+    }
+    return isHeld(contact) ? 4 : contact.staffEntry == null ? 5 : 6;
   }
 }

@@ -106,9 +106,6 @@ record GroupSigner(
         retire(issuer, subject, contact, formerId);
       }
     }
-    for (long misboundId : isList || member == null ? List.<Long>of() : contact.misboundDeviceIds) {
-      retireIfMisstated(issuer, subject, contact, misboundId);
-    }
     long[] earlierUsers = isList ? Fields.NO_LONGS : listEarlierUsers(contact, contact.deviceId);
     for (long user : earlierUsers) {
       retireEarlierUser(issuer, group != null, user, contact.deviceId);
@@ -140,16 +137,6 @@ record GroupSigner(
     return index >= 0 && entry.name().startsWith(contact.name.substring(0, index))
         ? contact.name.substring(0, index) + suffix
         : entry.name();
-  }
-
-  /** A log that has retired the device before the mistake was known still links the two people. */
-  private void retireIfMisstated(
-      FactIssuer issuer, long subject, ContactRecord contact, long misboundId) {
-    Member member = Objects.requireNonNull(issuer.findMember(subject));
-    List<Fact> stated = member.select(fact -> fact.getDeviceId() == misboundId);
-    if (!stated.isEmpty() && !stated.get(stated.size() - 1).isMisbound()) {
-      retire(issuer, subject, contact, misboundId);
-    }
   }
 
   /** A Retire alone would add an absent subject to a team, as one that awaits a device. */

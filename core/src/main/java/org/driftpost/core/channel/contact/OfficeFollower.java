@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import org.driftpost.core.channel.api.StaffKeys;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -26,7 +27,7 @@ record OfficeFollower(
     }
     waivers.reconcileContact(contact);
     Fact offer = findOfficeOffer(contact);
-    if (offer != null && isSameWorker(contact, origin, offer)) {
+    if (offer != null && isSameWorker(contact, origin, offer) && !isOtherWorkersDevice(offer)) {
       commands.acceptIfConnectable(contact, offer);
       removeNameSuffix(contact, offer.getProfile().name());
     } else if (rules.offices().isRevoked(origin.getLog().issuerId())
@@ -42,6 +43,20 @@ record OfficeFollower(
   private boolean isSameWorker(ContactRecord contact, Fact origin, Fact offer) {
     long officeId = offer.getLog().issuerId();
     return origin.getLog().issuerId() == officeId || hasIntroduced(officeId, contact.deviceId);
+  }
+
+  /**
+   * Accepting {@code offer} would merge two workers' contacts for good. One of the two Bind facts
+   * may be misbound, with its Retire in transit, so the offer waits for that or for the owner.
+   */
+  private boolean isOtherWorkersDevice(Fact offer) {
+    ContactRecord holder = rules.findUsableContact(offer.getDeviceId());
+    Fact other = holder == null ? null : holder.origin;
+    return other != null
+        && rules.isOffice(other.getLog().issuerId())
+        && !other.hasSameSubject(offer)
+        && !StaffKeys.getNameKey(other.getProfile().name())
+            .equals(StaffKeys.getNameKey(offer.getProfile().name()));
   }
 
   private boolean hasIntroduced(long officeId, long deviceId) {

@@ -209,8 +209,10 @@ public record Connections(
     boolean isProbe = packet.body().length == Long.BYTES;
     if (packet.kind() != Packet.Kind.HANDSHAKE
         || Zones.getHome(senderZones) == Zones.NONE
-        // Only a message 2 states the worker's row.
-        || (isProbe ? !registerProbe(device, packet) : device.getCardChange() != null)) {
+        // Only a message 2 states the worker's row, and a pair handshake must not overtake the
+        // card.
+        || (device.getCardChange() != null && (!isProbe || device.hasAcceptedInvitation()))
+        || (isProbe && !registerProbe(device, packet))) {
       return false;
     }
     long sessionId = HandshakeKeys.getSessionId(packet.body());
