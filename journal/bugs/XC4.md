@@ -15,7 +15,8 @@
 **Fix.** The office keeps such a device in a list of its own, and its Retire has a flag: the device was misbound. By merge rule 11, it then links its subject to nobody. A phone passes the flag on in its own teams.
 A later user's Retire that overtakes the flagged one offers no successor to the earlier user.
 
-The random histories then found CD3: Chandra's Bind overtook the flagged Retire, and following it merged her contact with Bina's, which still had that phone. An offer now waits while an office has introduced its device under another subject and name. Two offices that spell one worker's name differently can therefore cause a question.
+The random histories then found CD3: Chandra's Bind overtook the flagged Retire, and following it merged her contact with Bina's, which still had that phone. The same merge took a contact that the teammate had from an invitation. An offer now waits while another contact has its device under another subject and name. A real new phone that the owner already has under another name therefore causes a question.
+They also found that the flagged Retire kept a departure from a second office from being waived; the same check kept a restored office from recovering the phone.
 
 XC1 also needed the fix of [WR2](WR2.md), which is undone. If the office replaces Bina's card and no correction arrives, the Retire has no flag, and that fix still redirected the contact.
 
@@ -28,6 +29,6 @@ XC1 also needed the fix of [WR2](WR2.md), which is undone. If the office replace
 
 **Cost.** 1 byte in such a Retire, or 5 where it had no time; 9 in the contact's record.
 
-**What remains.** A teammate with 0.5.0 ignores the flag, and can still join the two. If a teammate knows the wrong phone by an invitation, and Bina had an earlier phone, the office's offer still merges the two contacts: that is also what a worker's real new phone looks like. A contact that a colleague has introduced under the wrong name is corrected only by that colleague's team, not by the office.
+**What remains.** A teammate with 0.5.0 ignores the flag, and can still join the two. So can one that departs before the correction ([CD4](CD4.md)), and one that has the wrong phone under exactly Bina's name. A contact that a colleague has introduced under the wrong name is corrected only by that colleague's team, not by the office.
 
-**Tests.** `MisboundDeviceTest`, whose seven cases failed before, and `TwoOfficeConvergenceTest.wrongCardsJoinNoWorkers`.
+**Tests.** `MisboundDeviceTest`, whose first seven cases failed before, and `TwoOfficeConvergenceTest.wrongCardsJoinNoWorkers`.

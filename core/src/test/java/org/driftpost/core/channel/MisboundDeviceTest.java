@@ -3,10 +3,12 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Chandra's phone scans Bina's card and then its own. Asha is Bina's teammate. */
 class MisboundDeviceTest extends OfficeFixture {
@@ -95,6 +97,65 @@ class MisboundDeviceTest extends OfficeFixture {
 
     assertThat(describeContacts(chandra)).contains("Bina");
     assertThat(describeContacts(bina)).contains("Chandra");
+  }
+
+  @Test
+  void departureFromTheSecondOfficeIsWaived() {
+    scanWrongCard("Red", "");
+    scanOwnCard();
+    connectBina();
+    joinSouth();
+
+    removeRow(south, "chandra");
+    exchangeAll(2 * SETTLE_HOURS);
+
+    assertSeparateContacts(chandra);
+  }
+
+  @Test
+  void restoredOfficeRecoversThePhoneForItsOwnRow() {
+    putRows(north, createRow("Chandra", "Red", ""));
+    settle();
+    MemoryStorage backup = north.storage.copy();
+    scanWrongCard("Red", "");
+    scanOwnCard();
+    connectBina();
+
+    restore(north, backup);
+    putRows(north, createRow("Chandra", "Red", ""));
+    exchangeAll(8 * SETTLE_HOURS);
+
+    assertThat(describeContacts(north)).contains("Bina", "Chandra");
+    assertSeparateContacts(chandra);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/CD4.md", withExceptions = AssertionError.class)
+  void teammateThatDepartsBeforeTheCorrectionKeepsBothWorkersApart() {
+    scanWrongCard("Green", "");
+    removeRow(north, "asha");
+    scanOwnCard();
+    joinSouth();
+
+    chandra.send("Asha", "chandra");
+    settle();
+
+    assertThat(describeInbox(asha)).containsExactly("Chandra: chandra");
+  }
+
+  @Test
+  void contactFromAnInvitationStaysApartFromAWorkerWithAnEarlierPhone() {
+    connectBina();
+    chandra
+        .getMessenger()
+        .acceptInvitation("Asha", asha.getMessenger().createInvitation("Chandra"));
+    settle();
+    north.getMessenger().replaceContact("Bina");
+    scanWrongCard("Green", "");
+    scanOwnCard();
+
+    assertThat(asha.getMessenger().findContact("Bina").id())
+        .isNotEqualTo(asha.getMessenger().findContact("Chandra").id());
   }
 
   private void scanWrongCard(String team, String supervisorId) {

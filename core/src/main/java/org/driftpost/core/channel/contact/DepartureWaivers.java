@@ -34,7 +34,8 @@ record DepartureWaivers(
     for (long deviceId : rules.facts().listRelatedDevices(contact.deviceId)) {
       for (Fact retire : rules.facts().listRetirements(deviceId)) {
         Long waiverId = Binding.getWaiverId(retire);
-        if (!isTransfer(contact, retire) && !isOutdatedReport(retire)) {
+        if (rules.facts().isMisbound(retire)
+            || (!isTransfer(contact, retire) && !isOutdatedReport(retire))) {
           dismissedIds.remove(waiverId);
         } else if (!dismissedIds.contains(waiverId)) {
           dismissedIds.add(waiverId);
@@ -87,7 +88,7 @@ record DepartureWaivers(
         officeIds.add(member.getLog().issuerId());
       }
     }
-    for (Fact retire : rules.facts().listRetirements(departure.getDeviceId())) {
+    for (Fact retire : rules.facts().listUserRetirements(departure.getDeviceId())) {
       officeIds.remove(retire.getLog().issuerId());
     }
     boolean isOnStaff = false;

@@ -292,7 +292,7 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
   boolean isRetired(long deviceId) {
     ContactRecord contact = deviceId == ownId ? null : findContact(deviceId);
     return contact == null
-        ? deviceId != ownId && !facts.listRetirements(deviceId).isEmpty()
+        ? deviceId != ownId && !facts.listUserRetirements(deviceId).isEmpty()
         : contact.deviceId != deviceId || !listHolds(contact).isEmpty();
   }
 

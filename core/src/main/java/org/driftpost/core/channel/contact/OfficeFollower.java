@@ -51,12 +51,11 @@ record OfficeFollower(
    */
   private boolean isOtherWorkersDevice(Fact offer) {
     ContactRecord holder = rules.findUsableContact(offer.getDeviceId());
-    Fact other = holder == null ? null : holder.origin;
-    return other != null
-        && rules.isOffice(other.getLog().issuerId())
-        && !other.hasSameSubject(offer)
-        && !StaffKeys.getNameKey(other.getProfile().name())
-            .equals(StaffKeys.getNameKey(offer.getProfile().name()));
+    if (holder == null || offer.hasSameSubject(holder.origin)) {
+      return false;
+    }
+    String name = holder.origin == null ? holder.name : holder.origin.getProfile().name();
+    return !StaffKeys.getNameKey(name).equals(StaffKeys.getNameKey(offer.getProfile().name()));
   }
 
   private boolean hasIntroduced(long officeId, long deviceId) {

@@ -153,7 +153,10 @@ record OfficeRoles(DeviceRules rules, GroupStore groups, Devices devices) {
     List<Fact> binds = new ArrayList<>(0);
     for (long deviceId : contact.listDeviceIds()) {
       for (Member member : rules.facts().listMembers(deviceId)) {
-        if (groups.find(member.getLog()) == null && wasOffice(member.getLog().issuerId())) {
+        Fact bind = member.findFirstBind(deviceId);
+        if (groups.find(member.getLog()) == null
+            && wasOffice(member.getLog().issuerId())
+            && (bind == null || !rules.facts().isLinkedByMistake(contact.getBinding(), bind))) {
           binds.addAll(member.select(fact -> fact.getKind() == Fact.Kind.BIND));
         }
       }

@@ -71,7 +71,7 @@ record StaffReconciler(
     }
     Fact offer = worker.findPresentEntry() == null ? null : rules.findOffer(worker);
     if (offer == null
-        || !rules.facts().listRetirements(offer.getDeviceId()).isEmpty()
+        || !rules.facts().listUserRetirements(offer.getDeviceId()).isEmpty()
         || rules.isOtherWorkersDevice(worker, offer.getDeviceId())) {
       return;
     }

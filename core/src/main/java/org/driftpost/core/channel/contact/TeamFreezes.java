@@ -171,7 +171,7 @@ final class TeamFreezes implements StateNotices.Source {
       return rules.ownId();
     }
     List<Fact> holds =
-        creator == null ? rules.facts().listRetirements(creatorId) : rules.listHolds(creator);
+        creator == null ? rules.facts().listUserRetirements(creatorId) : rules.listHolds(creator);
     return holds.stream()
         .filter(Fact::isRetire)
         .mapToLong(retire -> retire.getLog().issuerId())
