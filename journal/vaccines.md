@@ -72,7 +72,7 @@ An offer now states the entries that have been nearer, in eighths of the hint he
 | In eighths, both directions: `highlands`, second sample; `survey`; `harvest`, two samples | -2.3%; -3.0%; -3.1%, -2.9% | +0.1; +0.05; +0.1, +0.3 |
 | **As built,** in eighths and from answers only: `harvest` | -2.4% | +0.2 |
 
-The first version also applied the offered levels. The developer of the offers saw what neither the model nor a small map can show: a 24-bit value matches falsely about once in 200 offerings to a large store, and holders spread the wrong hint.
+The first version also applied the offered levels. A reading of the compact offers ([OF1](bugs/OF1.md)) showed what neither the model nor a small map can show: a 24-bit value matches falsely about once in 200 offerings to a large store, and holders spread the wrong hint.
 So only answers apply, and each has 12 further bits of the hash.
 
 It lets a lying resident lower more values than before, since honest holders repeat the lie. An author's own copy takes hints like any other, or a peer could test for authorship.

@@ -1,6 +1,6 @@
 # GW3: a network update ends a large office with OutOfMemoryError
 
-**Found by.** The developer who measured an office's longest calls.
+**Found by.** The measurement of an office's longest calls.
 
 **Symptom.** An office with 40,000 contacts has 400 MB of objects in a heap of 512 MB. A reload, which follows each network update and each storage error, ran out of memory.
 

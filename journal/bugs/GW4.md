@@ -1,6 +1,6 @@
 # GW4: each search for a contact visited all own envelopes
 
-**Found by.** The developer who measured an office's longest calls.
+**Found by.** The measurement of an office's longest calls.
 
 **Symptom.** After a roll-out of 40,000 whose replies had not been answered, one midnight took 84 s of CPU, in about 40 calls of 2 s.
 

@@ -1,6 +1,6 @@
 # GW5: a search tested the same addresses again and again
 
-**Found by.** The developer who measured an office's longest calls, in stack samples of `scripts/run-benchmark office-load full-store`.
+**Found by.** The measurement of an office's longest calls, in stack samples of `scripts/run-benchmark office-load full-store`.
 
 **Symptom.** With 9,000 staff, a visitor with a backlog of a few hundred reports blocked the office for up to 0.7 s.
 

@@ -1,6 +1,6 @@
 # OF1: a false match marked an unrelated envelope for its whole zone
 
-**Found** by the developer of the compact offers, while reading how hints use them. It was never released.
+**Found** during the work on compact offers, by reading how hints use them. It was never released.
 
 **How it showed.** Only by calculation, and then in a test. A 24-bit value falsely matches a store of 100,000 copies once in 170 times. That was meant to withhold one copy for one round.
 But a match also passed on a hint level and the relay bit, and holders spread both. An envelope is offered an estimated 2,000 times in its source zone, so at full size most would have been marked as arrived.

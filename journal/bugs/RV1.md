@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `StorageFaultTest.nodeStartsOnAFullDiskAfterTwoZoneChangesInOneSecond`. It replaces the seed, which passes, but whose events shift with any change of routing.
+**Test.** `StorageFaultTest.nodeStartsOnAFullDiskAfterTwoZoneChangesInOneSecond`. The seed stays in `SimulatorTest`, but its events shift with any change of routing.

@@ -11,7 +11,8 @@ And the inbox's used share counted that reserve as free. In the second seed nine
 
 **Cost.** A store with a live limit under 45 kB erases read messages up to 1.5 kB sooner. Its sends can still be refused ([AL2](AL2.md)).
 
-**Test.** `MessageSpaceTest.smallestStoreErasesReadMessagesForNewOnes` and `smallestStoreWithUnreadMessagesShowsThatItIsFull`, which replace the seeds.
-The first seed passes. The second still reports a violation: the liveness phase reads nothing between its encounters, and unread messages are never erased for new ones.
+**Test.** `MessageSpaceTest.smallestStoreErasesReadMessagesForNewOnes` and `smallestStoreWithUnreadMessagesShowsThatItIsFull`.
+The first seed passed with the fix. The second still reported a violation: the liveness phase reads nothing between its encounters, and unread messages are never erased for new ones.
+Later changes of routing have shifted its events, so both now pass in `SimulatorTest`; that case can recur in another seed.
 
 **Wrong guess.** A first test also sent in each of 30 rounds. Each received message leaves 83 bytes against repeats for weeks, so such a store does fill up.

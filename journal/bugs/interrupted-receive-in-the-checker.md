@@ -7,9 +7,9 @@
 **Cause.** A kill interrupted `receive` after its commit. By [P3](../../docs/promises.md) the message then counts as handed out, and it was in the inbox after the restart.
 The full inbox later erased it, as it may any message that was handed out. The final liveness check allowed for an interrupted call; the check after each restart did not.
 
-**Fix.** Both checks now draw on one count, the most messages that the interrupted calls can have consumed, so the total that they accept is unchanged.
-The check after a restart also requires that the message was listed after that crash, and treats it as handed out from then on.
+**Fix.** At each restart that lists such a message, the checker calls `receive` on an image of the disk, which leaves the real inbox as full as it was. Only a message that the image does not return may be gone after a later restart.
+Both checks also draw on one count, the most messages that the interrupted calls can have consumed.
 
-**Not done.** Naming the consumed messages exactly: no interface shows whether a listed message was handed out, and calling `receive` to find out would empty the inboxes that the run means to fill.
+**The first fix was too loose.** It accepted the loss of any message that was listed after such a crash, consumed or not, while that count lasted.
 
-**What the review found.** A message that was listed after such a crash, was not consumed, and is later lost by a real bug, is now accepted while that count lasts. A loss in the crash itself is still reported.
+**What remains.** An image also withholds its messages while its clock is untrusted, and then only the count limits what is accepted.

@@ -183,7 +183,7 @@ class OpenRestoreBugTest extends GroupFixture {
     assertThat(describeConversation(ben, "alice")).containsExactly("first", "second", "third");
   }
 
-  /** The wait for a member that cannot answer starts when a lost team returns; see RC3. */
+  /** The wait for a member that cannot answer starts when a lost team returns. */
   @Test
   void messageToAReturnedTeamLeavesWithinADay() {
     TestEndpoint cai = addContact("cai");

@@ -110,6 +110,27 @@ class HintLevelTest {
         .isEqualTo(revision == Revision.EXTENDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quarantinedCopyAnswersNoLevel(boolean quarantined) {
+    storeCopies(phone, 16, envelopes.size());
+    CopyIndex index = getLocalCopies(phone);
+    for (int slot = 0; slot < index.getSize(); slot++) {
+      index.setFlag(slot, CopyIndex.QUARANTINED, quarantined);
+    }
+
+    ScriptedPeer peer =
+        network
+            .createPeer(0, 0)
+            .setRevision(Revision.EXTENDED)
+            .setProbeFormat(OfferFormat.COMPACT)
+            .probe(envelopes)
+            .visit(phone);
+
+    assertThat(peer.recordKinds).contains(RecordKind.COMPACT_ANSWER);
+    assertThat(peer.recordKinds.contains(RecordKind.ANSWER_HINTS)).isEqualTo(!quarantined);
+  }
+
   /** A round's first offer has no levels. */
   private void assertArrivalsAreKnown() {
     assertThat(listHints(envelopes.subList(0, 450)).filter(hint -> hint == 0))

@@ -19,6 +19,7 @@ import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.CompactCopies;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.OfferFormat;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -78,6 +79,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private final List<Long> queriedAddresses = new ArrayList<>();
   private Offer.Encoded sentOffer = new Offer(new int[0], new byte[0]).encode();
   private Revision revision = Revision.BASE;
+  private OfferFormat probeFormat = OfferFormat.FIXED;
   private boolean answering = true;
   private int answerCode = Offer.WANTED;
   private boolean accepting;
@@ -122,6 +124,12 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   /** States {@code newRevision} in the claim, and queries by it. This peer skips compact offers. */
   public ScriptedPeer setRevision(Revision newRevision) {
     revision = newRevision;
+    return this;
+  }
+
+  /** Selects the format of the offer of {@link #probe}. A compact answer is not decoded. */
+  public ScriptedPeer setProbeFormat(OfferFormat format) {
+    probeFormat = format;
     return this;
   }
 
@@ -286,10 +294,13 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     if (!probedEnvelopes.isEmpty()) {
       long[] addresses =
           TestNetwork.getAddresses(probedEnvelopes).stream().mapToLong(Long::longValue).toArray();
-      int[] offerValues = Offer.computeValues(salt, addresses);
+      int[] offerValues =
+          Arrays.stream(Offer.computeValues(salt, addresses))
+              .map(probeFormat::truncateValue)
+              .toArray();
       byte[] shares = new byte[addresses.length];
       Arrays.fill(shares, (byte) Weight.encodeCoarse(0.1f));
-      sentOffer = new Offer(offerValues, shares).encode();
+      sentOffer = probeFormat.encodeOffer(new Offer(offerValues, shares));
       records.addFirst(sentOffer.record());
     }
     int[] values =

@@ -37,11 +37,16 @@ final class AnnouncementChecker implements Device.Observer {
       IntStream values = Arrays.stream(Query.decode(body).values());
       compareValues(Statistic.COMPARED_QUERY_PAIRS, values, Query.VALUE_BITS);
     } else if (sent && (kind == RecordKind.OFFER || kind == RecordKind.COMPACT_OFFER)) {
-      // Offers of the two formats are compared in the bits that both have.
       OfferFormat format = kind == RecordKind.OFFER ? OfferFormat.FIXED : OfferFormat.COMPACT;
-      IntStream values =
-          Arrays.stream(format.decodeOffer(body).values()).map(OfferFormat.COMPACT::truncateValue);
-      compareValues(Statistic.COMPARED_OFFER_PAIRS, values, OfferFormat.COMPACT.valueBits);
+      int[] values = format.decodeOffer(body).values();
+      if (format == OfferFormat.FIXED) {
+        compareValues(Statistic.COMPARED_OFFER_PAIRS, Arrays.stream(values), format.valueBits);
+      }
+      // Offers of either format are also compared in the bits that both have.
+      compareValues(
+          Statistic.COMPARED_TRUNCATED_OFFER_PAIRS,
+          Arrays.stream(values).map(OfferFormat.COMPACT::truncateValue),
+          OfferFormat.COMPACT.valueBits);
     } else if (sent && kind == RecordKind.PAGE) {
       Page page = Page.decode(body);
       compareValues(

@@ -5,6 +5,7 @@ import static org.driftpost.replay.fault.Violation.failIf;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -116,7 +117,20 @@ final class DeliveryChecker implements Device.Observer {
         throw new Violation("P3", "%s was delivered, but is gone from the inbox", message);
       }
     }
-    listed.forEach(message -> message.listedAfterInterruptedReceive |= message.receiveInterrupted);
+    markConsumedMessages(listed);
+  }
+
+  /** Of the {@code listed} messages, marks those that an interrupted call has consumed. */
+  private void markConsumedMessages(Set<Message> listed) {
+    List<Message> candidates =
+        listed.stream()
+            .filter(message -> message.receiveInterrupted && !message.handedOut)
+            .toList();
+    if (!candidates.isEmpty()) {
+      Set<Long> receivableIds = device.listReceivableIds();
+      candidates.forEach(
+          message -> message.consumedByInterruptedReceive = !receivableIds.contains(message.id));
+    }
   }
 
   /**
@@ -126,7 +140,7 @@ final class DeliveryChecker implements Device.Observer {
   private boolean isErasedAsHandedOut(Message message) {
     message.handedOut =
         device.context.countIf(
-            message.listedAfterInterruptedReceive && attributeToInterruptedReceive(message),
+            message.consumedByInterruptedReceive && attributeToInterruptedReceive(message),
             Statistic.EXEMPT_NOT_HANDED_OUT_AFTER_A_CRASH);
     return message.handedOut;
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -17,6 +18,7 @@ import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
@@ -27,6 +29,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
 import org.jspecify.annotations.Nullable;
 
@@ -386,8 +389,26 @@ final class Device {
 
   /** Opens a node on an image of the files. It has this device's clock, and no observer. */
   Node openNodeImage() {
-    return Node.open(
-        new Platform(storage.copy(), clock, context.createRandomSource(), NodeListener.NONE));
+    return openNodeImage(context.createRandomSource());
+  }
+
+  private Node openNodeImage(RandomSource random) {
+    return Node.open(new Platform(storage.copy(), clock, random, NodeListener.NONE));
+  }
+
+  /**
+   * Returns the messages that, by the files, {@code receive} would return; none if it is refused.
+   * It draws nothing from the run's generator, so that a call leaves a seed's events unchanged.
+   */
+  Set<Long> listReceivableIds() {
+    Messenger messenger = openNodeImage(new SplittableRandom(0)::nextLong).getMessenger();
+    try {
+      return messenger.receive(Integer.MAX_VALUE, true).stream()
+          .map(ReceivedMessage::id)
+          .collect(Collectors.toSet());
+    } catch (RefusedException e) {
+      return Set.of();
+    }
   }
 
   /** Returns the messages of which, by the files, no copy has left. */

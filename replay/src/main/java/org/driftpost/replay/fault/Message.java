@@ -49,7 +49,8 @@ final class Message {
   /** Set if a call of {@code receive} was interrupted, which may have consumed this message. */
   boolean receiveInterrupted;
 
-  boolean listedAfterInterruptedReceive;
+  /** Set if, at the latest restart that listed it, {@code receive} would not have returned it. */
+  boolean consumedByInterruptedReceive;
 
   /** Set if the recipient's disk lost data, which may have included this message. */
   boolean recipientLostData;

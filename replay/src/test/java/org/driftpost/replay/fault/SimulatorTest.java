@@ -83,8 +83,21 @@ class SimulatorTest {
   @ParameterizedTest
   @ValueSource(
       longs = {
-        33000657, 33001026, 33023042, 33035068, 33035738, 33038176, 33042305, 33056937, 52011971,
-        52065283, 52067522, 55033342
+        33000657,
+        33001026,
+        33023042,
+        33035068,
+        33035738,
+        33038176,
+        33042305,
+        33056937,
+        52011971,
+        52065283,
+        52067522,
+        55033342,
+        5000000001012L,
+        5000000001139L,
+        5000000001628L
       })
   void seedsOfFixedBugsBreakNoPromise(long seed) throws InterruptedException {
     assertThat(Simulator.runSeeds(seed, seed, ALL_KINDS, 1, null, (failed, cause) -> {}).failures())
