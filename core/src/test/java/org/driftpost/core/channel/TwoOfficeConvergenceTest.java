@@ -88,6 +88,18 @@ class TwoOfficeConvergenceTest extends OfficeFixture {
     teammatesAreReachableAndRetiredPhonesReadNothing(90_062);
   }
 
+  @Test
+  @ExpectedToFail(value = "journal/bugs/CD5.md", withExceptions = AssertionError.class)
+  void teammateConnectsAfterWrongCardsAndTransfers() {
+    wrongCardsJoinNoWorkers(2050);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/CD5.md", withExceptions = AssertionError.class)
+  void officeMarksEveryChangeAfterWrongCards() {
+    wrongCardsJoinNoWorkers(2083);
+  }
+
   private void runStep(SplittableRandom random) {
     String id = WORKER_IDS.get(random.nextInt(WORKER_IDS.size()));
     TestEndpoint office = offices.get(random.nextInt(offices.size()));
