@@ -11,6 +11,7 @@ import org.driftpost.core.encounter.relay.RelaySession;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.link.RateMeter;
@@ -215,7 +216,7 @@ final class Exchange implements Link.Handler {
     try {
       ByteBuffer body = ByteBuffer.wrap(buffer, offset, length);
       byte kind = body.get();
-      timer.handleRecord(kind, length);
+      timer.handleRecord(kind, length, getRevision());
       if (kind == RecordKind.HELLO) {
         handleHello(Hello.decode(body));
       } else {
@@ -337,12 +338,16 @@ final class Exchange implements Link.Handler {
     return listener.pollRecord(this::pollOwnRecord);
   }
 
+  private Revision getRevision() {
+    return round == null ? Revision.BASE : round.getRevision();
+  }
+
   private byte @Nullable [] pollOwnRecord() {
     byte[] record = selectRecord();
     drained = record == null;
     if (record != null) {
       node.committer().commitIfDue();
-      timer.handleRecord(record[0], record.length);
+      timer.handleRecord(record[0], record.length, getRevision());
       node.counters().add(getCounter(record[0]), record.length);
       listener.onRecord(getSession().handshakeHash(), true, record, 0, record.length);
     }

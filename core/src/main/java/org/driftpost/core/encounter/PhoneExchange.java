@@ -73,6 +73,11 @@ final class PhoneExchange implements Round {
   }
 
   @Override
+  public Revision getRevision() {
+    return revision;
+  }
+
+  @Override
   public void handleRecord(byte kind, ByteBuffer body) {
     switch (kind) {
       case RecordKind.OFFER -> handleOffer(OfferFormat.FIXED, body);

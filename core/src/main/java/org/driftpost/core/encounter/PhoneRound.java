@@ -57,6 +57,11 @@ final class PhoneRound implements Round {
   }
 
   @Override
+  public Revision getRevision() {
+    return exchange == null ? Revision.BASE : exchange.getRevision();
+  }
+
+  @Override
   public void handleRecord(byte kind, ByteBuffer body) {
     if (kind == RecordKind.SIGNATURE) {
       handleSignature(RecordKind.readBytes(body, ZoneKey.SIGNATURE_BYTES));

@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter;
 
 import java.nio.ByteBuffer;
+import org.driftpost.core.encounter.wire.Revision;
 import org.jspecify.annotations.Nullable;
 
 /** One side's pass over everything that two nodes have for each other. */
@@ -13,6 +14,11 @@ public interface Round {
 
   /** Handles an own record that the peer had not acknowledged when the link ended. */
   default void handleLostRecord(byte kind, ByteBuffer body) {}
+
+  /** Returns the records that both sides read, as far as they have stated that. */
+  default Revision getRevision() {
+    return Revision.BASE;
+  }
 
   /** Notes that the peer has nothing more to start in this round. */
   default void handlePeerEnd() {}

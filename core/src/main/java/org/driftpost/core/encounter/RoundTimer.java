@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter;
 
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.encounter.wire.Revision;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.MalformedDataException;
 
@@ -46,14 +47,12 @@ final class RoundTimer {
   }
 
   /** Counts a record of either side that another round would repeat. */
-  void handleRecord(byte kind, int length) {
+  void handleRecord(byte kind, int length, Revision revision) {
     switch (kind) {
-      case RecordKind.PAGE,
-          RecordKind.QUERY,
-          RecordKind.EXTENDED_QUERY,
-          RecordKind.OFFER,
-          RecordKind.COMPACT_OFFER ->
-          roundBytes += length;
+      case RecordKind.PAGE, RecordKind.QUERY, RecordKind.OFFER -> roundBytes += length;
+      // Any other peer must see the timing of release 0.5.0, which skips these kinds.
+      case RecordKind.EXTENDED_QUERY, RecordKind.COMPACT_OFFER ->
+          roundBytes += revision == Revision.EXTENDED ? length : 0;
       default -> {}
     }
   }

@@ -25,6 +25,8 @@ final class Downloader {
 
   /** Handles the {@code content} of a block that {@code streamCount} phones have had before. */
   void handleBlock(byte[] content, int streamCount) {
+    // Otherwise another link's next round would show whether this phone had uploaded the block.
+    node.receiver().handleChange();
     BlockContent.forEachItem(
         content,
         (offset, weight, urgent) ->
