@@ -127,6 +127,7 @@ record ContactBinder(
       if (other.findPresentEntry() != null) {
         invitations.requireHandshake();
         voidDevice(other);
+        markMisbound(other, deviceId);
         invite(other);
       }
     }
@@ -249,13 +250,53 @@ record ContactBinder(
     contact.idempotencyKeyHash = 0;
     contact.claimantId = 0;
     store.reserveSpace(0);
-    // The older contact stays, unless this one has had an earlier device.
     ContactRecord holder = rules.findUsableContact(deviceId);
-    ContactRecord primary =
-        holder != null && contact.deviceId == 0 && contact.formerDeviceIds.isEmpty()
+    connectDevice(
+        contact,
+        holder != null && contact.deviceId == 0 && !awaitsConfirmation(contact, holder)
             ? holder
-            : contact;
-    String nextName = name == null || name.isEmpty() ? contact.name : name;
+            : null,
+        name == null || name.isEmpty() ? contact.name : name,
+        deviceId);
+  }
+
+  /**
+   * Returns whether the row stays apart from an earlier contact of its device, since the phone can
+   * still give the card up as a neighbour's. A contact that has the row's name is that worker.
+   */
+  private boolean awaitsConfirmation(ContactRecord worker, ContactRecord earlier) {
+    Device device = devices.find(earlier.deviceId);
+    return worker.staffEntry != null
+        && earlier.staffEntry == null
+        && earlier.isAccepted()
+        && !earlier.name.equals(worker.staffEntry.name())
+        && device != null
+        && device.getSession().getState() != Session.State.ESTABLISHED;
+  }
+
+  /** Merges a row and the earlier contact of its device once the card has connected, and saves. */
+  void mergeConfirmedRow(ContactRecord worker) {
+    if (worker.findPresentEntry() == null) {
+      return;
+    }
+    for (ContactRecord earlier : contacts.listByDevice(worker.deviceId)) {
+      if (earlier.staffEntry == null
+          && earlier.isAccepted()
+          && !rules.isHeld(earlier)
+          && !rules.isHeld(worker)
+          && !awaitsConfirmation(worker, earlier)) {
+        store.reserveSpace(0);
+        connectDevice(worker, earlier, worker.name, worker.deviceId);
+        return;
+      }
+    }
+  }
+
+  /** The older contact {@code holder} stays, unless this one has had an earlier device. Saves. */
+  private void connectDevice(
+      ContactRecord contact, @Nullable ContactRecord holder, String name, long deviceId) {
+    ContactRecord primary = holder != null && contact.formerDeviceIds.isEmpty() ? holder : contact;
+    String nextName = name;
     if (contact.staffEntry != null && primary.name.equals(contact.staffEntry.name())) {
       // The row's namesake was the worker's own earlier contact.
       nextName = primary.name;
@@ -289,13 +330,14 @@ record ContactBinder(
       retireDevice(contact);
       contact.deviceId = deviceId;
       contact.formerDeviceIds.remove((Long) deviceId);
+      contact.misboundDeviceIds.remove((Long) deviceId);
       // Others' reports also hold a device that an invitation has connected: a thief can use one.
       List<Fact> retirements = rules.facts().listRetirements(deviceId);
       retirements.removeIf(retire -> retire.getLog().issuerId() != rules.ownId());
       contact.dismiss(retirements);
     }
     for (ContactRecord other : contacts.listByDevice(deviceId)) {
-      if (other.equals(contact)) {
+      if (other.equals(contact) || awaitsConfirmation(contact, other)) {
         continue;
       }
       if (other.isBlocked() && origin == null) {
@@ -314,14 +356,6 @@ record ContactBinder(
     }
     ContactRecord issuer = origin == null ? null : rules.findContact(origin.getLog().issuerId());
     contact.introducerId = issuer == null ? 0 : issuer.id;
-  }
-
-  /** Records an offered device as replaced, as if it had been accepted before the present one. */
-  void skipDevice(ContactRecord contact, long deviceId) {
-    List<Fact> offers = rules.listSuccessors(contact);
-    offers.removeIf(bind -> bind.getDeviceId() != deviceId);
-    contact.dismiss(offers);
-    addFormerDevice(contact, deviceId);
   }
 
   /** An office repeats its own replacements after a restore. */
@@ -366,10 +400,25 @@ record ContactBinder(
     removeInvitations(contact);
     if (contact.deviceId != 0) {
       addFormerDevice(contact, contact.deviceId);
+      markMisboundDevices(contact);
       contact.invitationSerial = contacts.getBlockSerial() + 1;
     }
     contact.deviceId = 0;
     contact.introducerId = 0;
+  }
+
+  /** Unlinks the former devices that the origin's issuer has misbound. Returns whether any was. */
+  boolean markMisboundDevices(ContactRecord contact) {
+    Fact origin = contact.origin;
+    List<Long> deviceIds = new ArrayList<>(contact.formerDeviceIds);
+    deviceIds.removeIf(id -> origin == null || !rules.facts().isMisbound(origin, id));
+    deviceIds.forEach(id -> markMisbound(contact, id));
+    return !deviceIds.isEmpty();
+  }
+
+  private static void markMisbound(ContactRecord contact, long deviceId) {
+    contact.formerDeviceIds.remove((Long) deviceId);
+    addBounded(contact.misboundDeviceIds, deviceId);
   }
 
   void block(ContactRecord contact) {
@@ -443,10 +492,14 @@ record ContactBinder(
   }
 
   private static void addFormerDevice(ContactRecord contact, long deviceId) {
-    contact.formerDeviceIds.remove((Long) deviceId);
-    contact.formerDeviceIds.add(0, deviceId);
-    if (contact.formerDeviceIds.size() > MAX_FORMER_DEVICES) {
-      contact.formerDeviceIds.remove(MAX_FORMER_DEVICES);
+    addBounded(contact.formerDeviceIds, deviceId);
+  }
+
+  private static void addBounded(List<Long> deviceIds, long deviceId) {
+    deviceIds.remove((Long) deviceId);
+    deviceIds.add(0, deviceId);
+    if (deviceIds.size() > MAX_FORMER_DEVICES) {
+      deviceIds.remove(MAX_FORMER_DEVICES);
     }
   }
 
@@ -475,6 +528,9 @@ record ContactBinder(
         addFormerDevice(primary, formerId);
       }
     }
+    duplicate.misboundDeviceIds.stream()
+        .filter(id -> !primary.listDeviceIds().contains(id))
+        .forEach(id -> markMisbound(primary, id));
     contacts.delete(duplicate);
   }
 }

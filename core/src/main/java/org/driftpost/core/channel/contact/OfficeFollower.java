@@ -1,8 +1,8 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
+import org.driftpost.core.channel.api.StaffKeys;
 import org.driftpost.core.channel.fact.Fact;
 import org.driftpost.core.channel.fact.Member;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -22,20 +22,16 @@ record OfficeFollower(
     if (origin == null || !contact.isAccepted()) {
       return;
     }
+    if (commands.binder().markMisboundDevices(contact)) {
+      contacts.save(contact);
+    }
     waivers.reconcileContact(contact);
     Fact offer = findOfficeOffer(contact);
-    boolean isConcurrent = offer != null && isConcurrentReplacement(contact, origin, offer);
-    boolean isOutdated =
-        offer != null && isConcurrent && getFirstBindSeconds(offer) < getFirstBindSeconds(origin);
-    if (offer != null && isOutdated && rules.listHolds(contact).isEmpty()) {
-      store.requireSpace(0);
-      commands.binder().skipDevice(contact, offer.getDeviceId());
-      contacts.save(contact);
-    } else if (offer != null
-        && ((isConcurrent && !isOutdated) || isSameWorker(contact, origin, offer))) {
+    if (offer != null && isSameWorker(contact, origin, offer) && !isOtherWorkersDevice(offer)) {
       commands.acceptIfConnectable(contact, offer);
       removeNameSuffix(contact, offer.getProfile().name());
-    } else if (rules.offices().isRevoked(origin.getLog().issuerId())) {
+    } else if (rules.offices().isRevoked(origin.getLog().issuerId())
+        && !rules.facts().isMisbound(origin)) {
       transferToOtherOffice(contact);
     }
   }
@@ -50,23 +46,17 @@ record OfficeFollower(
   }
 
   /**
-   * Returns whether two offices have each replaced a former device of the contact, and neither
-   * names the other's result. An office tells a removed worker nothing, so the later device counts.
+   * Accepting {@code offer} would merge two workers' contacts for good. One of the two Bind facts
+   * may be misbound, with its Retire in transit, so the offer waits for that or for the owner.
    */
-  private boolean isConcurrentReplacement(ContactRecord contact, Fact origin, Fact offer) {
-    long officeId = offer.getLog().issuerId();
-    return rules.isOffice(origin.getLog().issuerId())
-        && !isSameWorker(contact, origin, offer)
-        && contact.formerDeviceIds.stream().anyMatch(id -> hasIntroduced(officeId, id));
-  }
-
-  /** A regrouping binds a device again, and must not make it the later one. */
-  private long getFirstBindSeconds(Fact bind) {
-    return rules.facts().listSubjects(bind.getLog().issuerId(), List.of(bind.getSubject())).stream()
-        .map(member -> member.findFirstBind(bind.getDeviceId()))
-        .filter(Objects::nonNull)
-        .mapToLong(first -> first.getProfile().seconds())
-        .reduce(bind.getProfile().seconds(), Math::min);
+  private boolean isOtherWorkersDevice(Fact offer) {
+    ContactRecord holder = rules.findUsableContact(offer.getDeviceId());
+    Fact other = holder == null ? null : holder.origin;
+    return other != null
+        && rules.isOffice(other.getLog().issuerId())
+        && !other.hasSameSubject(offer)
+        && !StaffKeys.getNameKey(other.getProfile().name())
+            .equals(StaffKeys.getNameKey(offer.getProfile().name()));
   }
 
   private boolean hasIntroduced(long officeId, long deviceId) {
