@@ -10,7 +10,7 @@
 Freeing the reserve before the commit, after a probe of the free space, passed a unit test, and was undone too. On a real full tmpfs, 1 of 12 position requests failed without it, because most commits fit in the log's last block.
 With it, 8 of 12 failed: a store without its reserve refuses the record that marks the phone as stationary. `backup export`, `backup restore` and the app still hold the archive in memory.
 
-A phone that was declared stationary refused every new position on a full disk, since that changes its preferences. A position may now use the [reserve for incoming alarms](../alarm-reserve.md), which was tested on the simulated disk only.
+A phone that was declared stationary refused every new position on a full disk, since that changes its preferences. A position may now use the [reserve for incoming alarms](../alarm-reserve.md), which was tested on the simulated disk only, and the other reserve while an alarm is pending ([XA6](XA6.md)).
 Repeating the call after a reload, if the disk is then full, was tried again and adds nothing: the log already repeats a small commit from its reserve. A disk without a free byte and without any reserve still fails.
 
 **Cost.** Each such position takes a few hundred bytes of that reserve.

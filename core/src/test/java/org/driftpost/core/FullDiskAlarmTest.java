@@ -88,6 +88,47 @@ class FullDiskAlarmTest {
     assertThat(phone.storage.getWidestAlarmAccess()).isEqualTo(Access.INCOMING);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAPendingAlarmLetsAPositionUseTheOutgoingReserve(boolean isAlarmFirst)
+      throws IOException {
+    TestNetwork zones = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestDevice author = zones.addPhone(0);
+    TestDevice recipient = zones.addPhone(0);
+    zones.connect(author, "author", recipient, "recipient");
+    author.node.setStationary(true);
+    recipient.node.setPosition(TestNetwork.getPosition(1));
+    if (isAlarmFirst) {
+      sendAlarm(author, "recipient");
+    }
+    fillDisk(author);
+    author.storage.setAlarmReserveBytes(RESERVE_BYTES, Access.ALL);
+
+    if (isAlarmFirst) {
+      author.node.setStationaryPosition(TestNetwork.getPosition(1));
+    } else {
+      assertThatThrownBy(() -> author.node.setStationaryPosition(TestNetwork.getPosition(1)))
+          .hasMessageContaining("no free space");
+      assertThatThrownBy(author.node::runDueTasks).isInstanceOf(StorageException.class);
+      assertThat(author.storage.getAlarmSpace().isAvailable(Access.ALL)).isTrue();
+      sendAlarm(author, "recipient");
+    }
+    author.node.runDueTasks();
+    zones.meet(author, recipient);
+    author.restartAfterPowerLoss();
+
+    assertThat(recipient.node.getMessenger().getInboxStatus().openAlarmCount()).isOne();
+    assertThat(author.node.getStatus().currentZone()).isOne();
+    assertThat(author.node.getStatus().stationary()).isTrue();
+  }
+
+  private static void sendAlarm(TestDevice author, String name) {
+    author
+        .node
+        .getMessenger()
+        .sendAlarm(name, "help".getBytes(UTF_8), 36_000, null, Alarm.WITHOUT_POSITION);
+  }
+
   private void passEnvelopes(TestDevice sender, TestDevice recipient, boolean usesCarrier) {
     if (usesCarrier) {
       network.meet(sender, carrier);

@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.ByteBuffer;
@@ -428,7 +429,6 @@ class AlarmRecipientTest extends OfficeFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/XA3.md", withExceptions = AssertionError.class)
   void restoredAuthorDoesNotForwardAnAlarmAgain() {
     chooseRecipients("Sita");
     sendAlarm("Sita");
@@ -442,6 +442,187 @@ class AlarmRecipientTest extends OfficeFixture {
     settle(sita);
 
     assertThat(chet.receiveTexts()).containsExactly("help");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredAuthorsAlarmReachesTheNextTeamOnce(boolean hasLostDiskForwarded) {
+    chooseRecipients("Red");
+    sendAlarm("Red");
+    asha.meetCarrier();
+    settle(bina);
+    var backup = asha.storage.copy();
+    putRows(north, createRow("Asha", "Blue", "sita"));
+    if (hasLostDiskForwarded) {
+      settle(bina);
+    }
+
+    restore(asha, backup);
+    settle(bina);
+    settle(bina);
+
+    assertThat(chet.receiveAllTexts()).containsExactly("help");
+    assertThat(asha.getOutboxStates()).contains(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  void restoredAuthorLearnsOfTheAcknowledgmentOfItsLostDisksCopy() {
+    chooseRecipients("Sita");
+    sendAlarm("Sita");
+    settle(sita);
+    var backup = asha.storage.copy();
+    putRows(north, createRow("Asha", "Red", "bina"));
+    settle(sita);
+    bina.getMessenger().acknowledgeAlarm(bina.getMessenger().receive(1).get(0).id());
+    settle(sita);
+
+    restore(asha, backup);
+    // Bina's notice arrives before the restored phone has made its copy.
+    inFlight.clear();
+    TestEndpoint.exchangeEnvelopes(asha, bina, 12);
+    assertThat(asha.getMessenger().listSentAlarms()).hasSize(1);
+    settle(sita);
+    settle(sita);
+
+    assertThat(bina.receiveAllTexts()).isEmpty();
+    assertThat(asha.getMessenger().listSentAlarms())
+        .anyMatch(alarm -> alarm.acknowledgedCount() == 1);
+  }
+
+  @Test
+  void laterAlarmWithTheSameTextIsForwardedToo() {
+    chooseFormerAndPresentSupervisor();
+
+    for (int round = 0; round < 2; round++) {
+      sendAlarm("Sita");
+      settle(sita);
+    }
+
+    assertThat(chet.receiveTexts()).containsExactly("help", "help");
+  }
+
+  @Test
+  void copyThatExpiresFirstDoesNotEndTheForwarding() {
+    chooseFormerAndPresentSupervisor();
+    asha.getMessenger()
+        .sendAlarm("Chet", "help".getBytes(UTF_8), 3600, null, Alarm.WITHOUT_POSITION);
+    sendAlarm("Sita");
+
+    exchangeAll(12, sita, chet);
+    settle(sita);
+
+    assertThat(chet.receiveTexts()).containsExactly("help");
+  }
+
+  @Test
+  void acknowledgedAlarmThatIsDatedAheadDoesNotStopALaterOne() {
+    chooseRecipients("Sita");
+    clock.setWallMillis(clock.getWallMillis() + 1000L * HOUR_SECONDS);
+    long id = sendAlarm("Sita");
+    TestEndpoint.exchangeDirectly(asha, sita);
+    sita.getMessenger().acknowledgeAlarm(id);
+    TestEndpoint.exchangeDirectly(asha, sita);
+    clock.setWallMillis(clock.getWallMillis() - 1000L * HOUR_SECONDS);
+
+    sendAlarm("Sita");
+    putRows(north, createRow("Asha", "Red", "chet"));
+    settle(sita);
+    settle(sita);
+
+    assertThat(chet.receiveTexts()).containsExactly("help");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejoinResendsAnAlarmUnlessItIsAcknowledged(boolean isAcknowledged) {
+    TestEndpoint friend = createPhone();
+    asha.getMessenger()
+        .acceptInvitation("Friend", friend.getMessenger().createInvitation("Asha", null));
+    settle();
+    removeRow(north, "asha");
+    settle();
+    sendAlarm("Red");
+    long id = sendAlarm("Friend");
+    TestEndpoint.exchangeDirectly(asha, friend);
+    if (isAcknowledged) {
+      friend.getMessenger().acknowledgeAlarm(id);
+      TestEndpoint.exchangeDirectly(asha, friend);
+    }
+
+    rejoinNorth();
+
+    assertThat(bina.receiveAllTexts()).hasSize(isAcknowledged ? 0 : 1);
+  }
+
+  @Test
+  void rejoinResendStaysUrgentAndLeavesTheAllowance() {
+    removeRow(north, "asha");
+    settle();
+    sendUrgentMessages("Red");
+    clock.advanceSeconds(24 * HOUR_SECONDS);
+
+    putRows(north, createRow("Asha", "Red", "sita"));
+    scanCard(asha, north, "asha");
+    for (int hour = 0; hour < 2 * SETTLE_HOURS && asha.getOutboxStates().size() == 3; hour++) {
+      exchangeAll(1);
+    }
+
+    assertThat(asha.getMessenger().listOutbox(null, 9)).hasSize(6).allMatch(SentMessage::urgent);
+    assertThatCode(() -> sendUrgentMessages("Bina")).doesNotThrowAnyException();
+  }
+
+  @Test
+  void resendAfterARejoinResendHasTheOwnersTtl() {
+    removeRow(north, "asha");
+    settle();
+    asha.send("Red", "text");
+    rejoinNorth(bina);
+    exchangeAll(72, bina);
+    List<SentMessage> attempts = asha.getMessenger().listOutbox(null, 9);
+    assertThat(attempts).hasSize(2);
+
+    long id = asha.getMessenger().resendMessage(attempts.get(1).id(), 0);
+
+    SentMessage resent = asha.getMessenger().findSentMessage(id);
+    assertThat(resent.expirySeconds() - clock.getWallMillis() / 1000)
+        .isEqualTo(Messenger.DEFAULT_TTL_SECONDS);
+  }
+
+  @Test
+  void colleagueOfTwoOfficesIsReportedOnlyAfterBothDeleteTheRow() {
+    putRows(south, createRow("Asha", "Green", ""), createRow("Bina", "Green", ""));
+    scanCard(asha, south, "asha");
+    scanCard(bina, south, "bina");
+    settle();
+    chooseRecipients("North", "Bina", "Green");
+
+    removeRow(south, "asha");
+    settle();
+    sendAlarm("Bina");
+    settle();
+
+    assertThat(bina.receiveTexts()).containsExactly("help");
+    assertThat(describeRecipients()).containsExactly("North", "Bina", "Green ROW_DELETED");
+
+    removeRow(north, "asha");
+    settle();
+
+    assertThat(describeRecipients()).contains("Bina ROW_DELETED");
+  }
+
+  private void rejoinNorth(TestEndpoint... offline) {
+    putRows(north, createRow("Asha", "Red", "sita"));
+    scanCard(asha, north, "asha");
+    settle(offline);
+    settle(offline);
+  }
+
+  /** Takes the whole allowance of a day. */
+  private void sendUrgentMessages(String name) {
+    for (int index = 0; index < 3; index++) {
+      asha.getMessenger()
+          .send(name, "text".getBytes(UTF_8), Messenger.DEFAULT_TTL_SECONDS, null, true);
+    }
   }
 
   private void chooseFormerAndPresentSupervisor() {

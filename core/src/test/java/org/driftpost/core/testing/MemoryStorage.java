@@ -89,19 +89,24 @@ public final class MemoryStorage implements Storage {
 
   /** Raises the limit by {@code reserveBytes} once the log claims them. */
   public void setAlarmReserveBytes(long reserveBytes) {
+    setAlarmReserveBytes(reserveBytes, AlarmSpace.Access.INCOMING);
+  }
+
+  /** As {@link #setAlarmReserveBytes(long)}, for a claim with at least {@code minAccess}. */
+  public void setAlarmReserveBytes(long reserveBytes, AlarmSpace.Access minAccess) {
     alarmSpace =
         new AlarmSpace() {
           private boolean isClaimed;
 
           @Override
           public boolean isAvailable(Access access) {
-            return !isClaimed;
+            return !isClaimed && access.compareTo(minAccess) >= 0;
           }
 
           @Override
           public void setAccess(Access access) {
             widestAlarmAccess = widestAlarmAccess.getUnion(access);
-            boolean enabled = access != Access.NONE;
+            boolean enabled = access.compareTo(minAccess) >= 0;
             limitBytes += enabled && !isClaimed ? reserveBytes : 0;
             isClaimed |= enabled;
           }

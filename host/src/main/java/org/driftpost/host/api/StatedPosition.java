@@ -30,8 +30,12 @@ public final class StatedPosition {
     if (error != null) {
       throw error;
     }
-    node.setPosition(position);
-    node.setStationary(!moving);
+    if (moving) {
+      node.setPosition(position);
+      node.setStationary(false);
+    } else {
+      node.setStationaryPosition(position);
+    }
     node.runDueTasks();
   }
 

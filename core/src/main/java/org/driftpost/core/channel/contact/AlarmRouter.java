@@ -265,6 +265,12 @@ public final class AlarmRouter {
       return Problem.REFUSED;
     }
     if (!isOfFormerOffice && hasDeletedRow(officeId)) {
+      // A colleague accepts this phone for as long as any office has both rows.
+      for (long id : roles.listEmployerIds(directory.contacts().get(contactId))) {
+        if (!hasDeletedRow(id)) {
+          return findProblem(contactId, id, isFormerOffice(id, findLatestOfficeId()));
+        }
+      }
       return Problem.ROW_DELETED;
     }
     List<Device> devices = directory.listReachableDevices(contactId);

@@ -91,6 +91,14 @@ record OfficeRoles(DeviceRules rules, GroupStore groups, Devices devices) {
                             && isUpdatedBy(member.getLog(), officeId)));
   }
 
+  /** Returns the owner's offices with the contact or the group's creator among their workers. */
+  List<Long> listEmployerIds(ContactRecord contact) {
+    ContactRecord person = findPerson(contact);
+    return person == null || person.officeDeviceId != 0
+        ? List.of()
+        : listOfficeIds().stream().filter(id -> belongsTo(person, id)).collect(Collectors.toList());
+  }
+
   /** Returns whether an office has removed the person's row, even if that holds no contact. */
   boolean hasLeftOffice(ContactRecord contact) {
     return contact.officeDeviceId == 0

@@ -115,12 +115,20 @@ final class AlarmForwarder {
       return;
     }
     List<OutboxEntry> copies = listCopies(entry);
-    boolean isAcknowledged = !copies.stream().allMatch(OutboxEntry::isOpenAlarm);
-    if (isAcknowledged || passToHolders(entry, copies, holderIds)) {
+    if (isAnyAcknowledged(copies) || passToHolders(entry, copies, holderIds)) {
       // The copies follow later changes. Without the flag, one that the owner deletes would return.
       entry.addFlags(OutboxEntry.FORWARDED);
       outbox.saveProgress(entry);
     }
+  }
+
+  /** Returns whether the entry is an alarm, and a person has acknowledged it or a copy of it. */
+  boolean isAcknowledgedAlarm(OutboxEntry entry) {
+    return entry.getAlarm() != null && isAnyAcknowledged(listCopies(entry));
+  }
+
+  private static boolean isAnyAcknowledged(List<OutboxEntry> copies) {
+    return !copies.stream().allMatch(OutboxEntry::isOpenAlarm);
   }
 
   /** Returns whether a copy in another conversation now stands for the entry. */
@@ -130,11 +138,20 @@ final class AlarmForwarder {
     for (long id : holderIds) {
       OutboxEntry copy = id == ownId ? entry : findLatest(copies, id);
       boolean isSent = store.records.callForAlarm(Access.ALL, () -> sendIfNeeded(entry, copy, id));
-      // Two copies that stood for each other would follow no further change.
-      boolean isCovered = copy != null && !copy.hasAnyFlag(OutboxEntry.FORWARDED);
-      isPassed |= id != ownId && (isSent || isCovered);
+      isPassed |= id != ownId && (copy == null ? isSent : canReplace(copy, entry));
     }
     return isPassed;
+  }
+
+  /**
+   * Two copies that stood for each other would follow no further change. One that expires first
+   * needs the {@code alarm} for its resend.
+   */
+  private boolean canReplace(OutboxEntry copy, OutboxEntry alarm) {
+    return !copy.hasAnyFlag(OutboxEntry.FORWARDED)
+        && (!isUndelivered(copy)
+            || copy.getLatest().expirySeconds() + BATCH_SECONDS
+                >= alarm.getLatest().expirySeconds());
   }
 
   /** Returns whether it has made the alarm pending in the conversation {@code id}. */
@@ -157,7 +174,8 @@ final class AlarmForwarder {
     if (copy.equals(alarm) || !composer.canResend(progress)) {
       return false;
     }
-    composer.resend(Outbox.Row.create(copy, copy.getLatest()), 0);
+    int ttlSeconds = Math.max(copy.getChosenTtlSeconds(), alarm.getChosenTtlSeconds());
+    composer.resend(Outbox.Row.create(copy, copy.getLatest()), ttlSeconds);
     return true;
   }
 
@@ -218,14 +236,20 @@ final class AlarmForwarder {
    */
   private List<OutboxEntry> listCopies(OutboxEntry entry) {
     byte[] text = entry.readText(store);
-    long firstSeconds = entry.getHeader().writtenSeconds() - BATCH_SECONDS;
     List<OutboxEntry> copies = outbox.listAlarms();
     copies.removeIf(
         other ->
             !other.isListed()
-                || other.getHeader().writtenSeconds() < firstSeconds
+                || isFromEarlierRequest(other, entry)
                 || !Objects.equals(other.getAlarm(), entry.getAlarm())
                 || !Arrays.equals(other.readText(store), text));
     return copies;
+  }
+
+  /** One that was stored first but has a later time was dated by a clock that was ahead. */
+  private static boolean isFromEarlierRequest(OutboxEntry other, OutboxEntry entry) {
+    long leadSeconds = other.getHeader().writtenSeconds() - entry.getHeader().writtenSeconds();
+    return leadSeconds < -BATCH_SECONDS
+        || (leadSeconds > BATCH_SECONDS && other.getListNumber() < entry.getListNumber());
   }
 }

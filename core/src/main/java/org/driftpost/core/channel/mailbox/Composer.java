@@ -3,6 +3,7 @@ package org.driftpost.core.channel.mailbox;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.channel.api.Alarm;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage.State;
@@ -17,6 +18,8 @@ import org.driftpost.core.channel.protocol.Dispatcher;
 import org.driftpost.core.channel.state.Changes;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.AlarmFields;
+import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.MessageHeader;
 import org.driftpost.core.channel.wire.TeamOrder;
@@ -44,6 +47,19 @@ record Composer(
   /** Older attempts of a message are no longer listed. */
   private static final int MAX_ATTEMPT_COUNT = 64;
 
+  /** Precedes the hashed fields of a forwarded alarm. {@link MessageHeader} uses 0 and 1. */
+  private static final byte FORWARDED_ID_PREFIX = 2;
+
+  private enum ResendKind {
+    ORDINARY,
+
+    /** The group's present members replace the audience. */
+    READDRESSED,
+
+    /** It only completes the previous attempt, whose charge to the allowance covers it. */
+    CONTINUED
+  }
+
   /** Returns the message's ID. An {@code alarm} beyond its allowance loses {@code urgent}. */
   long send(
       long id,
@@ -52,21 +68,43 @@ record Composer(
       @Nullable String idempotencyKey,
       boolean urgent,
       @Nullable Alarm alarm) {
-    return send(id, text, ttlSeconds, idempotencyKey, urgent, alarm, clock.getWallSeconds());
+    return send(id, text, ttlSeconds, idempotencyKey, urgent, alarm, clock.getWallSeconds(), 0);
   }
 
   /** Sends the text and position of {@code alarm} to another conversation, under its own time. */
   void copyAlarm(OutboxEntry alarm, long id) {
+    byte[] text = alarm.readText(store);
     send(
         id,
-        alarm.readText(store),
-        (int) alarm.getLatest().getTtlSeconds(),
+        text,
+        alarm.getChosenTtlSeconds(),
         null,
         true,
         alarm.getAlarm(),
-        Math.min(alarm.getHeader().writtenSeconds(), clock.getWallSeconds()));
+        Math.min(alarm.getHeader().writtenSeconds(), clock.getWallSeconds()),
+        computeForwardedId(alarm, id, text));
   }
 
+  /**
+   * Returns an ID that depends on neither the stream nor the forwarding's time or path, so that the
+   * recipient recognizes a copy that the lost disk of a restored author has sent.
+   */
+  private long computeForwardedId(OutboxEntry alarm, long conversationId, byte[] text) {
+    long recipientId =
+        directory.getKind(conversationId) == Kind.PRIVATE
+            ? directory.getDeviceId(conversationId)
+            : directory.getBindHash(conversationId);
+    return Fields.hash64(
+        Fields.encode(
+            output -> {
+              output.put(FORWARDED_ID_PREFIX).putLong(recipientId);
+              output.putInt((int) alarm.getHeader().writtenSeconds());
+              AlarmFields.putAlarm(output, Objects.requireNonNull(alarm.getAlarm()));
+              output.put(text);
+            }));
+  }
+
+  /** A {@code statedId} of 0 selects the ID that follows from the message's position. */
   private long send(
       long id,
       byte[] text,
@@ -74,7 +112,8 @@ record Composer(
       @Nullable String idempotencyKey,
       boolean urgent,
       @Nullable Alarm alarm,
-      long writtenSeconds) {
+      long writtenSeconds,
+      long statedId) {
     Kind kind = directory.getKind(id);
     directory.checkWritable(id, alarm != null);
     GroupHead head = kind == Kind.PRIVATE ? null : directory.getHead(id);
@@ -90,7 +129,7 @@ record Composer(
       throw state.createUrgentRefusal(clock.getNowSeconds());
     }
 
-    OutboxEntry.Header header = createHeader(id, head, text, writtenSeconds);
+    OutboxEntry.Header header = createHeader(id, head, text, writtenSeconds, statedId);
     long nowSeconds = Math.max(writtenSeconds, clock.getWallSeconds());
     Attempt attempt =
         new Attempt(
@@ -118,7 +157,7 @@ record Composer(
 
   /** Takes the message's position, which fixes its identity and its order. */
   private OutboxEntry.Header createHeader(
-      long id, @Nullable GroupHead head, byte[] text, long writtenSeconds) {
+      long id, @Nullable GroupHead head, byte[] text, long writtenSeconds, long statedId) {
     long orderKey;
     SendStream stream = null;
     GroupOption group = null;
@@ -138,7 +177,10 @@ record Composer(
 
     long streamId = stream == null ? 0 : stream.getId();
     int sequence = stream == null ? 0 : stream.getLastSequence();
-    long messageId = MessageHeader.computeId(streamId, sequence, group, writtenSeconds, text);
+    long messageId =
+        statedId != 0
+            ? statedId
+            : MessageHeader.computeId(streamId, sequence, group, writtenSeconds, text);
     return new OutboxEntry.Header(
         // A receipt has only 32 bits of the ID. Packets state an ID that is not derived.
         outbox.isIdAvailable(messageId) ? messageId : drawId(),
@@ -170,7 +212,13 @@ record Composer(
       return attempts.get(attempts.indexOf(row.getAttempt()) + 1).id();
     }
     Progress progress = outbox.computeProgress(entry, clock.getWallSeconds());
-    return addAttempt(progress, checkResend(progress), ttlSeconds, false);
+    return addAttempt(progress, checkResend(progress), ttlSeconds, ResendKind.ORDINARY);
+  }
+
+  /** Resends a message for the rest of its TTL, which is not over. It stays urgent at no charge. */
+  void continueAttempt(Progress progress) {
+    long remainingSeconds = progress.entry().getLatest().expirySeconds() - progress.nowSeconds();
+    addAttempt(progress, checkResend(progress), (int) remainingSeconds, ResendKind.CONTINUED);
   }
 
   /**
@@ -178,11 +226,11 @@ record Composer(
    * ID stays, so nobody gets it twice.
    */
   void readdressAlarm(Progress progress, List<Recipient> members) {
-    addAttempt(progress, members, 0, true);
+    addAttempt(progress, members, 0, ResendKind.READDRESSED);
   }
 
   private long addAttempt(
-      Progress progress, List<Recipient> recipients, int ttlSeconds, boolean replacesAudience) {
+      Progress progress, List<Recipient> recipients, int ttlSeconds, ResendKind resendKind) {
     OutboxEntry entry = progress.entry();
     long nowSeconds = progress.nowSeconds();
     long id = directory.resolveAlias(entry.getConversationId());
@@ -206,16 +254,19 @@ record Composer(
     Attempt previous = entry.getLatest();
     long expirySeconds =
         Math.min(
-            nowSeconds + (ttlSeconds > 0 ? ttlSeconds : previous.getTtlSeconds()),
+            nowSeconds + (ttlSeconds > 0 ? ttlSeconds : entry.getChosenTtlSeconds()),
             entry.getHeader().writtenSeconds() + MessageHeader.MAX_AGE_SECONDS);
+    boolean replacesAudience = resendKind == ResendKind.READDRESSED;
+    // One charge covers all members for as long as the alarm is pending.
+    boolean isCharged =
+        resendKind == ResendKind.CONTINUED || (replacesAudience && progress.isPending());
     Attempt attempt =
         new Attempt(
             drawId(),
             state.takeListNumber(),
             nowSeconds,
             expirySeconds,
-            // One charge covers all members for as long as the alarm is pending.
-            (replacesAudience && previous.urgent() && progress.isPending())
+            (isCharged && previous.urgent())
                 || ((isAlarm || previous.urgent())
                     && state.tryTakeAllowance(isAlarm, clock.getNowSeconds())),
             entry.isToGroup() ? directory.getHead(id) : null,

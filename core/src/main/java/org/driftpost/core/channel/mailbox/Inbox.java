@@ -248,6 +248,21 @@ final class Inbox implements MessageHistory {
     markChanged(entry);
   }
 
+  /**
+   * Makes the acknowledgment of an alarm that has arrived again due again. A restored author drops
+   * one that precedes its own forwarding of that alarm.
+   */
+  void repeatAcknowledgment(long deviceId, long firstId) {
+    for (InboxEntry entry : listAcknowledgedAlarms(deviceId)) {
+      if (entry.getHeader().firstId() == firstId
+          && store.reserveSpace(entry.getRecordBytes(store))) {
+        Alarm alarm = entry.readAlarm(store).alarm();
+        entry.save(store, entry.readText(store), new ReceivedAlarm(alarm, ReceivedAlarm.NONE));
+        changes.markDevice(deviceId);
+      }
+    }
+  }
+
   /** A merge joins two conversations' orders. */
   void handleConversationChanged(long conversationId) {
     if (receiveQueue != null

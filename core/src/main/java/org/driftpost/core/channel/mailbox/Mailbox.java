@@ -82,7 +82,7 @@ public final class Mailbox implements Reconcilable {
             store, changes, directory, state, inbox, outbox, gaps, drafts, composer, views);
     alarms = new AlarmCommands(clock, directory, state, inbox, outbox, views);
     alarmForwarder = new AlarmForwarder(store, clock, directory, state, outbox, composer);
-    rejoinResender = new RejoinResender(clock, directory, outbox, composer);
+    rejoinResender = new RejoinResender(clock, directory, outbox, composer, alarmForwarder);
     departureNotices = new DepartureNotices(changes, directory, state);
     Routes routes = new Routes(directory);
     listMessages = new ListMessages(store, clock, directory, routes, outbox, orders, receiver);

@@ -127,6 +127,8 @@ record MessageReceiver(
         return Outcome.DEFERRED;
       }
       listener.onMessageDelivered(message.id());
+    } else if (isKnown && message.alarm() != null) {
+      inbox.repeatAcknowledgment(author.getId(), message.id());
     }
 
     if (kind != Directory.Kind.TEAM) {

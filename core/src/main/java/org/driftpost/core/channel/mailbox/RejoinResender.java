@@ -7,7 +7,8 @@ import org.driftpost.core.time.NodeClock;
  * Resends what an office's team has refused because the office had removed the author, once the
  * office has added the author again. The worker could not know of that removal when writing.
  */
-record RejoinResender(NodeClock clock, Directory directory, Outbox outbox, Composer composer) {
+record RejoinResender(
+    NodeClock clock, Directory directory, Outbox outbox, Composer composer, AlarmForwarder alarms) {
   /** A refusal names no attempt, so a late one for the first can end a resend. */
   private static final int MAX_ATTEMPT_COUNT = 4;
 
@@ -24,13 +25,13 @@ record RejoinResender(NodeClock clock, Directory directory, Outbox outbox, Compo
     }
     long nowSeconds = clock.getWallSeconds();
     for (OutboxEntry entry : outbox.listMessages(groupId)) {
-      long remainingSeconds = entry.getLatest().expirySeconds() - nowSeconds;
-      if (remainingSeconds > 0
+      if (entry.getLatest().expirySeconds() > nowSeconds
           && !entry.hasAnyFlag(OutboxEntry.STOPPED | OutboxEntry.FORWARDED)
           && entry.getAudience().log().position() < removalPosition
           && entry.getAttempts().size() < MAX_ATTEMPT_COUNT
-          && isRefusedForTheRemoval(outbox.computeProgress(entry, nowSeconds))) {
-        composer.resend(Outbox.Row.create(entry, entry.getLatest()), (int) remainingSeconds);
+          && isRefusedForTheRemoval(outbox.computeProgress(entry, nowSeconds))
+          && !alarms.isAcknowledgedAlarm(entry)) {
+        composer.continueAttempt(outbox.computeProgress(entry, nowSeconds));
       }
     }
   }
