@@ -14,6 +14,8 @@
 | Confirming a position that is only in memory | A kill loses it, and continues the stay in the old zone |
 | Keeping the rest of a reserve across a restart | Not tried. An encrypted store copies its last segment after each start, which needs other blocks, so it would help only unencrypted ones |
 
+**Wrong guess.** That the due tasks suffice for the repeat. They run every 5 minutes, so the unit test passed and real daemons failed. It now also counts as remaining work, and precedes each encounter.
+
 **Cost.** Without an alarm the position is still refused, as in K42. A refused request thus has a later effect, and an old fix then counts as new. A restart forgets it; the position can then be set after the alarm.
 
 **Test.** `FullDiskAlarmTest.onlyAPendingAlarmLetsAPositionUseTheOutgoingReserve`. For the refusal, `StorageFaultTest.fixInAnotherZoneSucceedsOnAFullDisk` is expected to fail.

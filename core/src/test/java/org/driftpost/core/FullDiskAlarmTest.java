@@ -112,8 +112,8 @@ class FullDiskAlarmTest {
       assertThatThrownBy(author.node::runDueTasks).isInstanceOf(StorageException.class);
       assertThat(author.storage.getAlarmSpace().isAvailable(Access.ALL)).isTrue();
       sendAlarm(author, "recipient");
+      assertThat(author.node.hasRemainingWork()).isTrue();
     }
-    author.node.runDueTasks();
     zones.meet(author, recipient);
     author.restartAfterPowerLoss();
 

@@ -36,18 +36,21 @@ public final class PositionUpdater {
     }
   }
 
+  public boolean isRetryDue(LoadedNode node) {
+    return failedUpdate != null && hasPendingAlarm(node);
+  }
+
   /** Tries only once, because each storage failure ends the encounters that the alarm needs. */
   public void retryIfAlarmIsPending(LoadedNode node) {
     Update update = failedUpdate;
-    if (update == null || !hasPendingAlarm(node)) {
+    if (update == null || !isRetryDue(node)) {
       return;
     }
     failedUpdate = null;
     try {
       applyUpdate(node, update);
-    } catch (RefusedException noSpace) {
-      // The caller of setPosition has had this refusal. A repeat of it changes nothing.
-      failedUpdate = update;
+    } catch (RefusedException ignored) {
+      // The caller of setPosition has had this refusal.
     }
   }
 
