@@ -160,14 +160,17 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
     return retire.getLog().issuerId() == ownId && retire.getLog().id() == ownId;
   }
 
-  /** Returns the accepted contact that has the device and is not held, or null. */
+  /** Returns the accepted contact that has the device and is not held, a row first; or null. */
   @Nullable ContactRecord findUsableContact(long deviceId) {
+    ContactRecord usable = null;
     for (ContactRecord contact : contacts.listByDevice(deviceId)) {
-      if (contact.isAccepted() && !isHeld(contact)) {
-        return contact;
+      if ((usable == null || (usable.staffEntry == null && contact.staffEntry != null))
+          && contact.isAccepted()
+          && !isHeld(contact)) {
+        usable = contact;
       }
     }
-    return null;
+    return usable;
   }
 
   /** Returns the contact by which the owner knows the device best, of any status; or null. */
@@ -319,9 +322,13 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
 
   /**
    * Returns whether the issuer of {@code bind} knows the contact as another subject, from which the
-   * device has passed to this one. An issuer that does not may name a stolen device.
+   * device has passed to this one, or a misbound device links them. An issuer that does not may
+   * name a stolen device.
    */
   private boolean isEarlierUser(ContactRecord contact, Fact bind) {
+    if (facts.isLinkedByMistake(contact.getBinding(), bind)) {
+      return true;
+    }
     if (!bind.hasEarlierUser()) {
       return false;
     }
@@ -352,6 +359,9 @@ record DeviceRules(FactIndex facts, ContactStore contacts, Offices offices, long
     if (contact.deviceId != deviceId) {
       return contact.isAccepted() ? 1 : 0;
     }
-    return contact.isAccepted() ? (isHeld(contact) ? 4 : 5) : contact.isBlocked() ? 3 : 2;
+    if (!contact.isAccepted()) {
+      return contact.isBlocked() ? 3 : 2;
+    }
+    return isHeld(contact) ? 4 : contact.staffEntry == null ? 5 : 6;
   }
 }
