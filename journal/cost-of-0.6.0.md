@@ -1,5 +1,7 @@
 # What the fixes of 0.6.0 cost in delivery and airtime
 
+These figures precede [the speed work](where-the-time-goes.md#after-the-speed-work-of-060).
+
 ## The regression test's airtime
 
 `DeliveryRegressionTest` rose from a recorded 424 s to 436 s. The rise was put down to the [second parity](log-parity.md), which sends nothing, so this is an independent check.

@@ -193,3 +193,74 @@ And after it:
 3. What do the changes gain on those three, and on `highlands`? They were tuned on small maps and in the model, where a false match or a large store hardly shows.
 4. Is the longest chain with 20 gateways shorter than 0.5.0's on the same inputs? It passes through several districts' gateways, so no small map has it.
 5. Does announcing a zone on arrival gain enough on `harvest` to justify what contacts learn from it? The model's gain is as large as its noise.
+
+## After the speed work of 0.6.0
+
+One run each, with generator seed 77 and random bytes. 840a6ed0 has the round's first fixes, and none of its speed work.
+Some machines of the first column lacked AVX-512, and all others had it, so **the ratio of the first two columns is no benchmark**; [the alternating runs](../docs/measurements.md#processing-time) are.
+
+**The limit** is recounted for each run, from its own frames, stores and offers, at the unit costs of [Method](#method). The store is 70% of the final heap at 21 bytes an entry, and an offer's entry is 3.5 bytes before and an estimated 2.7 after.
+Less traffic lowers the limit too. For `survey` before and after, in ms: frames 0.51, 0.47; the pass over 94,000 and 69,000 entries 0.45, 0.33; envelopes 0.35, 0.30; offers 0.20, 0.15; X25519 and keys 0.19.
+
+| | `survey`, 840a6ed0 | `survey`, 597f86b4 | `highlands`, 597f86b4 | 20 gateways, 840a6ed0 | 20 gateways, 597f86b4 |
+|---|---|---|---|---|---|
+| Workers of 8 cores | 16 | 16 | 12 | 12 | 12 |
+| Wall time; the limit, s | 2,171; 244 (8.9 times) | 1,873; 206 (9.1) | 1,383; 219 (6.3) | 2,929; 254 (11.5) | 1,799; 228 (7.9) |
+| An encounter's limit; its mean, median and 99th percentile, ms | 1.70; 13.4, 5.6, 79 | 1.43; 8.8, 3.2, 57 | 1.10; 5.7, 2.2, 38 | 1.26; 9.2, 3.5, 64 | 1.14; 6.3, 2.4, 41 |
+| **Half, 90% and all workers had finished, s** | | | | | |
+| Set-up | 67, 78, 78 | 56, 123, 201 | 68, 162, 163 | 64, 73, 74 | 71, 140, 174 |
+| Day 1 | 130, 373, 387 | 115, 137, 201 | 158, 709, 1,040 | 164, 190, 230 | 162, 176, 207 |
+| Day 2 | 327, 731, 819 | 263, 532, 798 | 286, 1,061, 1,148 | 375, 525, 1,203 | 322, 403, 681 |
+| Day 3 | 689, 819, 1,558 | 463, 863, 927 | 484, 1,098, 1,148 | 700, 757, 1,204 | 545, 832, 857 |
+| Day 4 | 1,030, 1,559, 1,865 | 746, 868, 927 | 869, 1,099, 1,148 | 1,206, 1,216, 1,551 | 796, 864, 923 |
+| Day 5 | 1,437, 1,749, 1,866 | 1,300, 1,321, 1,321 | 883, 1,099, 1,149 | 1,656, 1,657, 1,672 | 1,182, 1,211, 1,262 |
+| Day 6 | 1,849, 2,057, 2,058 | 1,619, 1,763, 1,766 | 1,083, 1,103, 1,150 | 2,487, 2,494, 2,494 | 1,494, 1,554, 1,567 |
+| Day 7 | 2,091, 2,124, 2,160 | 1,834, 1,848, 1,865 | 1,350, 1,352, 1,376 | 2,919, 2,920, 2,920 | 1,790, 1,790, 1,791 |
+| The long tail, s | 37 | 17 | 24 | 0 | 0 |
+| **Percent of the threads' time, up to the 90%** | | | | | |
+| Computing encounters; the rest | 81; 5.8 | 60; 4.9 | 74; 6.3 | 57; 3.9 | 62; 5.1 |
+| Garbage collection; sending; disk | 3.1; 0.8; 0 | 3.3; 0.9; 0 | 3.5; 0.9; 0 | 2.2; 0.7; 0 | 2.9; 0.8; 0 |
+| Waiting for other workers; for the end | 2.3; 1.5 | 23; 0.6 | 8.6; 0 | 31; 0.1 | 23; 0 |
+| The longest chain, s | 233 | 202 | 155 | 1,144 | 795 |
+| Nodes moved between workers | 62,666 | 27,861 | 26,183 | 42,074 | 26,843 |
+| Heap + simulated disk, MB a phone | 2.8 + 1.6 | 2.1 + 1.3 | 1.6 + 1.0 | 1.6 + 1.2 | 1.6 + 1.1 |
+
+The shares are the report's totals, with the time after the 90% taken from the wait for the end. The remainder is the compiler, and time in tasks that was not CPU time.
+
+**Why the last were last.** In the first column, more work: the last worker ran 1.7 million encounters against a mean of 1.15, and never waited.
+In the second, every worker waited 258 to 510 s for others, mostly from day 5 on, so **a third less CPU time shortened the week by only 14%**. The cause was not isolated.
+One machine took 201 s for the set-up, against a median of 56, and the [new placement](replay-balance.md) corrects a backlog only by half each day. `harvest` waited 7% with it, and 8% on 0.5.0.
+
+**Before the work,** six workers' profiles of `survey` on day 4 had, of all samples: selection 17%, the salted table 17% (12 in the hash), answering offers 9%, the simulated disk 10%, loading nodes 5%, frames' ciphers 4%. That divided it into
+[selection](selection.md), [offers](offer-encoding.md), [the copies' path](copy-path-cost.md), [vaccines](vaccines.md), [movers](movers.md) and [a gateway's visit](gateway-visit.md), which give each change's own figure.
+
+### Against the floors
+
+Percent within 72 h, and minutes of airtime. `highlands` is compared with its published run of 06868672, and the gateways with 840a6ed0, since [0.5.0 can hang with them](bugs/AD4.md).
+
+| | 0.5.0 | 597f86b4 | Floor | Goal |
+|---|---|---|---|---|
+| `highlands` | 90.4 | 90.95 | No loss: met | +2.5: **missed** |
+| `harvest` | 75.28 | 76.28 | +0.4: met | +4: **missed** |
+| Airtime of the two | 9.88; 10.57 | 8.78; 9.59 (-11%; -9%) | -4%: met | -25%: **missed** |
+| Three times the load, on four districts | 83.70 | 85.23 | +0.4: met | +4: **missed** |
+| CPU time of four days of `survey` 0.1 | 1 | 0.69; the pairs 0.62, 0.73, 0.61 | 0.85: met | 0.4: **missed** |
+| The week of `highlands`, over its limit | 7.4 to 8.9 | 6.3 | | 2: **missed** |
+| The longest chain with 20 gateways, s | 1,144 | 795 (-30%) | -5%: met | -50%: **missed** |
+
+`survey` rose from 84.96 to 86.01, and the week with gateways from 96.04 to 96.36. The worst village of `highlands`, with 27 phones, fell from 45 to 43; those of the other four runs rose by 0 to 3 points.
+The earlier reports of `survey` and `harvest` were available during the work, but no constant was fitted to them.
+
+**Arrivals stay.** Without them `harvest` delivers 75.95, with 9.51 minutes, so they gain 0.33 points for 0.8% of the airtime. That decision used this seed. The floor is met without them, and removing `MovementTracker.hasArrived` ends [their disclosure](../docs/threat-model.md).
+
+**A wrong expectation.** Small maps and the model had predicted no gain on `highlands`, and even a loss of 0.2 from the hints. The likely reason is that saved bytes pay only in full encounters, which small maps lack. No full-size run isolates a change but the arrivals.
+
+### What stands in the way now
+
+| Goal | Obstacle | Measurement |
+|---|---|---|
+| Airtime | A vaccine travels no faster than the copies that it follows | Flooding every vaccine at no cost saves 6 to 8% in [the model](vaccines.md), where instant ones save 24% |
+| | The rest has a length that hides something | Of `highlands`' bytes: relay blocks 11%, queries and indexes 6%, direct slots 5%; offers are 8%. Phones hold 85% of what a relay streams |
+| Delivery | Full encounters between districts, and two trips in a row after a move | 10% more airtime [buys 0.1 to 0.2 points](movers.md), and ten times the rate 3.5 to 5.4. Still in transit: 5.5 of `highlands`' 9 lost points, and 16 of `harvest`'s 24 |
+| CPU time | The profile is flat again, and follows the copies that routing moves: 356 stores an encounter | The pass takes 4 ns an address, ciphers and X25519 8 to 11%, selection 9%, the simulated disk 8 to 9%. [Fewer offers of often-held copies](patches/often-held-price.patch) save 6% of the airtime, but lose 0.15 points |
+| The chain | A gateway's visitors run one after the other, and what remains of a visit is an ordinary encounter | The chain fell by 30%, as the mean encounter did |
