@@ -82,6 +82,9 @@ public final class CopyIndex {
   /** The slots that have lately been added, or are authored. */
   private final SlotBits recentSlots = new SlotBits();
 
+  /** The {@link #UNSENT} slots. */
+  private final SlotBits unsentSlots = new SlotBits();
+
   private final Set<Long> urgentAddresses = new LinkedHashSet<>();
 
   private final RemovalLog removals = new RemovalLog();
@@ -211,6 +214,7 @@ public final class CopyIndex {
     chargeUrgency(slot, -1);
     entries.setAttributes(slot, Attributes.withFlag(getAttributes(slot), flag, value));
     chargeUrgency(slot, 1);
+    unsentSlots.put(slot, hasFlag(slot, UNSENT) ? 1 : 0);
   }
 
   /** Returns whether a gateway at the end of the copy's route has confirmed that it stores it. */
@@ -378,17 +382,28 @@ public final class CopyIndex {
   }
 
   /**
-   * Returns up to {@code maxCount} slots that a round must examine, descending: the authored
-   * copies, and the recent ones that are heavy or among the newest. A copy stays recent until its
-   * back-off is at the maximum, or it is light and {@code seed} selects it, one time in two.
+   * Returns up to {@code maxCount} slots that a round must examine: the unsent copies, and then,
+   * descending, the other authored ones and the recent ones that are heavy or among the newest. A
+   * copy stays recent until its back-off is at the maximum, or it is light and {@code seed} selects
+   * it, one time in two.
    */
   public IntArrayList pollRecent(int maxCount, long seed) {
     IntArrayList slots = new IntArrayList(Math.min(size, maxCount / 4));
+    long[] unsentBits = unsentSlots.words;
+    // A slot does not show a copy's age: a removal moves the newest copy into any slot.
+    for (int word = (size - 1) >> 6; word >= 0 && slots.size() < maxCount; word--) {
+      for (long bits = unsentBits[word]; bits != 0 && slots.size() < maxCount; ) {
+        long bit = Long.highestOneBit(bits);
+        bits ^= bit;
+        slots.add(word * Long.SIZE + Long.numberOfTrailingZeros(bit));
+      }
+    }
     long[] recentBits = recentSlots.words;
     int lightCount = 0;
     for (int word = (size - 1) >> 6; word >= 0 && slots.size() < maxCount; word--) {
       long survivors = BitMixer.mix64(seed + word);
-      for (long bits = recentBits[word]; bits != 0 && slots.size() < maxCount; ) {
+      long bits = recentBits[word] & ~unsentBits[word];
+      while (bits != 0 && slots.size() < maxCount) {
         long bit = Long.highestOneBit(bits);
         bits ^= bit;
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bit);
@@ -464,6 +479,7 @@ public final class CopyIndex {
     entries.setEntry(slot, address, attributes, payload);
     unsavedSlots.set(slot);
     recentSlots.set(slot);
+    unsentSlots.setIf(slot, hasFlag(slot, UNSENT));
     chargeBytes(slot, 1);
     return slot;
   }
@@ -518,6 +534,7 @@ public final class CopyIndex {
     reweightedSlots.move(last, slot);
     acknowledgedSlots.move(last, slot);
     recentSlots.move(last, slot);
+    unsentSlots.move(last, slot);
   }
 
   void clear() {
@@ -569,7 +586,8 @@ public final class CopyIndex {
     // The bits grow by copying, so they take larger steps than the pages.
     int bitCount = recentSlots.words.length * Long.SIZE;
     if (bitCount < capacity || bitCount > capacity + capacity / 2) {
-      for (SlotBits bits : List.of(unsavedSlots, reweightedSlots, acknowledgedSlots, recentSlots)) {
+      for (SlotBits bits :
+          List.of(unsavedSlots, reweightedSlots, acknowledgedSlots, recentSlots, unsentSlots)) {
         bits.resize(capacity + capacity / 4);
       }
     }

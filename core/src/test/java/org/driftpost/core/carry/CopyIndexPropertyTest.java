@@ -81,6 +81,40 @@ class CopyIndexPropertyTest {
   }
 
   @Test
+  void unsentCopyLeadsTheRecentOnesAfterARemovalHasMovedIt() {
+    CopyIndex index = new CopyIndex(1, /* holdsVaccines= */ false);
+    for (int address = 0; address <= 12_000; address++) {
+      index.add(address, 0, 0, 0, Envelope.FIRST_HOUR, CopyIndex.AUTHORED | CopyIndex.UNSENT);
+    }
+    assertThat(index.pollRecent(4096, 0).size()).isEqualTo(4096);
+    for (int slot = 0; slot < 12_000; slot++) {
+      index.setFlag(slot, CopyIndex.UNSENT, false);
+    }
+
+    index.remove(3);
+
+    assertThat(index.pollRecent(4096, 0).toArray()).hasSize(4096).startsWith(3, 11_999);
+    index.setFlag(3, CopyIndex.UNSENT, false);
+    assertThat(index.pollRecent(4096, 0).toArray()).doesNotContain(3);
+  }
+
+  @Test
+  void unsentCopyLeadsTheHeavyOnesOfAnEndedStay() {
+    CopyIndex index = new CopyIndex(1, /* holdsVaccines= */ false);
+    CopyIndex local = new CopyIndex(1, /* holdsVaccines= */ false);
+    index.add(-1, 0, 0, 0, Envelope.FIRST_HOUR, CopyIndex.AUTHORED | CopyIndex.UNSENT);
+    for (int slot = 0; slot < 5000; slot++) {
+      local.setWeight(local.add(slot, 0, 0, 0, Envelope.FIRST_HOUR, 0), 1);
+      index.addFrom(local, slot);
+    }
+
+    index.resetStayAttributes();
+
+    assertThat(index.pollRecent(4096, 0).toArray()).hasSize(4096).startsWith(0, 5000);
+    assertThat(index.pollRecent(8192, 0).toArray()).hasSize(5001).doesNotHaveDuplicates();
+  }
+
+  @Test
   void authoredBytesFollowTheOwnCountedCopies() {
     CopyIndex index = new CopyIndex(1, /* holdsVaccines= */ false);
     int authored = CopyIndex.COUNTED | CopyIndex.AUTHORED;
