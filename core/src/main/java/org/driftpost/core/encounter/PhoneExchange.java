@@ -182,12 +182,19 @@ final class PhoneExchange implements Round {
     for (int i : matches.listPositions(index)) {
       if (codes[i] == Offer.WANTED && !index.hasFlag(slots[i], CopyIndex.QUARANTINED)) {
         Share share = Share.decode(offer.shares()[i]);
+        if (forwarding.needsOfferedCopy(index, slots[i], share)) {
+          continue;
+        }
+        Share ownShare = forwarding.getShare(index, slots[i]);
         // The plain answer is the shorter one, and the peer already has a flag that it offers.
-        boolean atRelay = forwarding.getShare(index, slots[i]).atRelay() && !share.atRelay();
+        boolean atRelay = ownShare.atRelay() && !share.atRelay();
         codes[i] =
             atRelay ? format.createRelayAnswer(peerSalt, index.getAddress(slots[i])) : Offer.HELD;
         forwarding.mergeOffer(index, slots[i], share);
-        peerCopies.add(slots[i]);
+        // A peer that lacks the urgent bit learns it from this node's offer.
+        if (share.urgent() || !ownShare.urgent()) {
+          peerCopies.add(slots[i]);
+        }
       }
     }
   }

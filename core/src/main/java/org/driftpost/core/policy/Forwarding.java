@@ -63,7 +63,12 @@ public interface Forwarding {
   /** Applies the peer's answer that it already holds the copy, offered with {@code weight}. */
   default void handlePeerHolds(CopyIndex index, int slot, float weight, boolean atRelay) {}
 
-  /** Applies the peer's offer of a held copy. It moves no slot. */
+  /** Returns whether to answer "wanted" to an offer of {@code share} that matches a held copy. */
+  default boolean needsOfferedCopy(CopyIndex index, int slot, Share share) {
+    return false;
+  }
+
+  /** Applies the peer's offer of a held copy, except its urgent bit. It moves no slot. */
   default void mergeOffer(CopyIndex index, int slot, Share share) {}
 
   /** Returns how much nearer to its destination the envelope has been; 0 for no nearer. */

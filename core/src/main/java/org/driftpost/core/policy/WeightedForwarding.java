@@ -217,6 +217,17 @@ record WeightedForwarding(
     }
   }
 
+  /**
+   * An offer's value can match another envelope, whose flood would cause further false matches. So
+   * only a copy, which has the whole address, passes the urgent bit on.
+   */
+  @Override
+  public boolean needsOfferedCopy(CopyIndex index, int slot, Share share) {
+    return share.urgent()
+        && !index.hasFlag(slot, CopyIndex.URGENT)
+        && copies.hasUrgentSpace(copies.getCopies(Label.LOCAL));
+  }
+
   @Override
   public void mergeOffer(CopyIndex index, int slot, Share share) {
     takeShare(index, slot, share, getMergedWeight(share.weight()));
@@ -241,13 +252,13 @@ record WeightedForwarding(
             && !valuation.isAhead(index, slot)
             && index.getLength(slot) > Envelope.MAX_CONTROL_BYTES;
     takeShare(index, slot, share, renewed ? STATION_WEIGHT : share.weight());
+    if (share.urgent()) {
+      copies.markUrgent(index, slot);
+    }
   }
 
   private void takeShare(CopyIndex index, int slot, Share share, float weight) {
     index.setWeight(slot, index.getWeight(slot) + weight);
-    if (share.urgent()) {
-      copies.markUrgent(index, slot);
-    }
     if (share.atRelay()) {
       index.setFlag(slot, CopyIndex.AT_RELAY, true);
     }
