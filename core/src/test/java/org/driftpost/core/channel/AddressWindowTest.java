@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -133,6 +134,46 @@ class AddressWindowTest extends GroupFixture {
 
     alice.restart();
     assertLatestMarker(Priority.CONTROL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void markerPastANewRunHasTheWeightOfAMessageAlsoAfterARestart(boolean restartsFirst) {
+    sendBurst("bob", 20, TTL_SECONDS);
+    assertLatestMarker(Priority.CONTROL);
+    if (restartsFirst) {
+      alice.restart();
+    }
+    sendBurst("bob", 200, 60);
+    clock.advanceSeconds(HOUR_SECONDS);
+    alice.send("bob", "hello");
+    if (!restartsFirst) {
+      alice.restart();
+    }
+    assertLatestMarker(Priority.ORDINARY);
+
+    alice.restart();
+    alice.send("bob", "within the lookahead");
+    assertLatestMarker(Priority.CONTROL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "19, true"})
+  void restartsLeaveAMarkerForANewRun(long hour, boolean isUrgent) {
+    clock.advanceSeconds(hour * HOUR_SECONDS);
+    sendBurst("bob", 20, TTL_SECONDS);
+    alice.getMessenger().send("bob", new byte[1], TTL_SECONDS, null, isUrgent);
+    for (int restart = 0; restart < 20; restart++) {
+      alice.meetCarrier();
+      alice.restart();
+    }
+    sendBurst("bob", RUN_COUNT, 60);
+    clock.advanceSeconds(HOUR_SECONDS);
+    alice.send("bob", "hello");
+
+    bob.carry(alice.meetCarrier());
+
+    assertThat(bob.receiveTexts()).contains("hello");
   }
 
   private void assertLatestMarker(Priority expected) {

@@ -15,10 +15,35 @@ public final class MarkerSchedule {
   /** How many markers an urgent envelope may take before they are available. */
   private static final int URGENT_ADVANCE_COUNT = 2;
 
-  /** The used marker addresses. It is the only stored field, so a restart causes a new marker. */
-  int sealedCount;
+  /** How many available markers the repetition after a restart leaves for new envelopes. */
+  private static final int RESERVED_COUNT = 2;
 
-  /** The content and the time of the latest marker; 0 if this node may no longer carry it. */
+  /**
+   * The stored byte has {@link #sealedCount}, an index of {@link #STORED_LOOKAHEADS} and a flag.
+   */
+  private static final int LOOKAHEAD_SHIFT = 5;
+
+  private static final int URGENT_MARKER_BIT = 0x80;
+
+  /** Lower bounds of {@link #lookaheadEnd} less the used count. The first stands for none. */
+  private static final int[] STORED_LOOKAHEADS = {-1, 0, 8, 32};
+
+  /** The used marker addresses. */
+  private int sealedCount;
+
+  /** The latest marker leads to the indexes below this one. After a restart it is a lower bound. */
+  private int lookaheadEnd;
+
+  /** The used count at the restart. While it holds, only the restart makes a marker due. */
+  private int loadedCount;
+
+  /** Whether an urgent marker has followed the latest urgent envelope. */
+  private boolean hasUrgentMarker;
+
+  /**
+   * The content and the time of the latest marker; 0 if this node may no longer carry it. Neither
+   * is stored, so a restart causes a new marker.
+   */
   private int statedCount;
 
   private long sealedSeconds;
@@ -39,8 +64,9 @@ public final class MarkerSchedule {
    * A marker that still leads to all {@code usedCount} indexes is replaced only in case of loss.
    */
   public boolean isDue(int usedCount, int epoch, long nowSeconds) {
+    int reservedCount = usedCount == loadedCount && isRepeat(usedCount) ? RESERVED_COUNT : 0;
     return !isCurrent(usedCount)
-        && sealedCount < countAvailable(epoch, nowSeconds)
+        && sealedCount < countAvailable(epoch, nowSeconds) - reservedCount
         && (usedCount > CountMarker.getLookaheadEnd(statedCount)
             || Math.abs(nowSeconds - sealedSeconds) >= INTERVAL_SECONDS);
   }
@@ -50,7 +76,10 @@ public final class MarkerSchedule {
    * and markers that lead to it travel at ordinary speed.
    */
   public boolean isUrgentDue(int index, int epoch, long nowSeconds) {
-    long availableCount = countAvailable(epoch, nowSeconds) + URGENT_ADVANCE_COUNT;
+    // With the flag, one is due only after a restart, which may have cost it the urgent bit.
+    long availableCount =
+        countAvailable(epoch, nowSeconds)
+            + (hasUrgentMarker ? -RESERVED_COUNT : URGENT_ADVANCE_COUNT);
     return index >= CountMarker.getLookaheadEnd(urgentCount)
         && sealedCount < Math.min(CountMarker.MAX_COUNT, availableCount);
   }
@@ -60,10 +89,9 @@ public final class MarkerSchedule {
     return BURST_COUNT + elapsedSeconds / INTERVAL_SECONDS;
   }
 
-  /** Returns whether a new marker follows a restart, or one that leads to all used indexes. */
+  /** Returns whether a new marker follows one that leads to all used indexes. */
   public boolean isRepeat(int usedCount) {
-    return hasSealedMarker()
-        && (sealedSeconds == 0 || usedCount <= CountMarker.getLookaheadEnd(statedCount));
+    return usedCount <= lookaheadEnd;
   }
 
   public boolean hasSealedMarker() {
@@ -73,7 +101,9 @@ public final class MarkerSchedule {
   /** Returns the index of a new marker that states {@code usedCount}. */
   public int takeIndex(int usedCount, boolean isUrgent, long nowSeconds) {
     urgentCount = isUrgent ? usedCount : urgentCount;
+    hasUrgentMarker |= isUrgent;
     statedCount = usedCount;
+    lookaheadEnd = CountMarker.getLookaheadEnd(usedCount);
     sealedSeconds = nowSeconds;
     return CountMarker.FIRST_INDEX + sealedCount++;
   }
@@ -88,8 +118,32 @@ public final class MarkerSchedule {
     }
   }
 
+  public void addUrgentEnvelope() {
+    hasUrgentMarker = false;
+  }
+
   void forgetLatest() {
     statedCount = 0;
     urgentCount = 0;
+    lookaheadEnd = 0;
+    hasUrgentMarker = false;
+  }
+
+  /** Returns the byte that is stored with {@code usedCount}. */
+  int encodeState(int usedCount) {
+    int index = STORED_LOOKAHEADS.length - 1;
+    while (index > 0
+        && (lookaheadEnd == 0 || lookaheadEnd - usedCount < STORED_LOOKAHEADS[index])) {
+      index--;
+    }
+    return sealedCount | index << LOOKAHEAD_SHIFT | (hasUrgentMarker ? URGENT_MARKER_BIT : 0);
+  }
+
+  void decodeState(int state, int usedCount) {
+    sealedCount = state & ((1 << LOOKAHEAD_SHIFT) - 1);
+    loadedCount = usedCount;
+    int index = (state & ~URGENT_MARKER_BIT) >>> LOOKAHEAD_SHIFT;
+    lookaheadEnd = index == 0 ? 0 : usedCount + STORED_LOOKAHEADS[index];
+    hasUrgentMarker = (state & URGENT_MARKER_BIT) != 0;
   }
 }

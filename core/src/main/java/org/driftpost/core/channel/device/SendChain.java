@@ -41,7 +41,7 @@ public final class SendChain {
   /** What a search leaves for two zones in each live epoch, and for replies to other devices. */
   private static final int RESERVED_SPACE_COUNT = 16;
 
-  /** A stored count has the number of markers above this many bits. */
+  /** A stored count has the state of its {@link MarkerSchedule} above this many bits. */
   private static final int COUNT_BITS = 24;
 
   public final KeyChain keys;
@@ -246,7 +246,7 @@ public final class SendChain {
           MarkerSchedule schedule = markers.get(space);
           output
               .putInt(space)
-              .putInt((schedule == null ? 0 : schedule.sealedCount) << COUNT_BITS | count);
+              .putInt((schedule == null ? 0 : schedule.encodeState(count)) << COUNT_BITS | count);
         });
   }
 
@@ -257,7 +257,7 @@ public final class SendChain {
       int word = input.getInt();
       chain.setCount(space, word & ((1 << COUNT_BITS) - 1));
       if (word >>> COUNT_BITS != 0) {
-        chain.getMarkerSchedule(space).sealedCount = word >>> COUNT_BITS;
+        chain.getMarkerSchedule(space).decodeState(word >>> COUNT_BITS, chain.getCount(space));
       }
     }
     return chain;

@@ -122,6 +122,9 @@ public record Sealer(
                   status.recipientZonesDigest(),
                   chain.getPreviousEpochCount(space)));
     }
+    if (priority == Priority.URGENT) {
+      chain.getMarkerSchedule(space).addUrgentEnvelope();
+    }
     channels.addMarkerCandidate(channel);
     List<Packet> packets = new ArrayList<>(payload.packets());
     packets.set(packets.size() - 1, packet);
