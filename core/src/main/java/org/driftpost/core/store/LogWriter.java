@@ -35,7 +35,7 @@ final class LogWriter {
   static final int TRAILER_BYTES = EntryFormat.DIGEST_BYTES + 3 * MARKER_BYTES;
 
   /** Ordinary changes may use a reserve if they take at most this fraction of a segment. */
-  private static final int SMALL_COMMIT_DIVISOR = 4;
+  static final int SMALL_COMMIT_DIVISOR = 4;
 
   private final CRC32 crc = new CRC32();
   private final Storage storage;

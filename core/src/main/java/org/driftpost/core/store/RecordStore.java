@@ -69,6 +69,9 @@ public final class RecordStore {
   /** An upper bound on what the commits since the opening have appended, in bytes. */
   private long committedBytes;
 
+  /** The staged bytes for which a probe since the last commit has found disk space. */
+  private long probedCommitBytes;
+
   private Runnable protectedCommitHook = () -> {};
   private @Nullable Runnable deferredChange;
 
@@ -267,6 +270,25 @@ public final class RecordStore {
     return staged.fitsInCommit((long) recordBytes + SMALL_RECORDS_BYTES);
   }
 
+  /**
+   * Returns false if the staged changes must be committed now, because the disk may not take more.
+   * Only a small commit may use a reserve, so a larger one probes the disk whenever it has doubled.
+   */
+  public boolean canDeferCommit() {
+    long stagedBytes = staged.getMaxEntryBytes();
+    int segmentBytes = budget.getSegmentBytes(index.getChargedBytes());
+    // The other half of a small commit is for the next change.
+    int unprobedBytes = segmentBytes / LogWriter.SMALL_COMMIT_DIVISOR / 2;
+    if (stagedBytes <= Math.max(unprobedBytes, probedCommitBytes)) {
+      return true;
+    }
+    if (!hasDiskSpaceFor(2 * stagedBytes)) {
+      return false;
+    }
+    probedCommitBytes = 2 * stagedBytes;
+    return true;
+  }
+
   /** Returns whether the staged changes free at least what a record of {@code bodyLength} takes. */
   public boolean isOffsetByRemovals(int bodyLength) {
     return getLiveBytes() + getRecordBytes(bodyLength) <= index.getChargedBytes();
@@ -299,6 +321,11 @@ public final class RecordStore {
   public boolean hasDiskSpaceFor(long addedBytes) {
     return log.hasFreeBytes(
         addedBytes + 2L * budget.getSegmentBytes(index.getChargedBytes() + addedBytes));
+  }
+
+  /** Returns whether the disk takes {@code bodyBytes} of replaced bodies, and a segment's copy. */
+  public boolean hasDiskSpaceForRewrite(long bodyBytes) {
+    return log.hasFreeBytes(bodyBytes + budget.getSegmentBytes(index.getChargedBytes()));
   }
 
   /** As {@link #hasDiskSpace}, for queries: a compaction can fail on a full disk. */
@@ -408,6 +435,7 @@ public final class RecordStore {
     }
     log.commit(staged);
     quarantinePending = false;
+    probedCommitBytes = 0;
     commitCount++;
     long commitBytes = staged.getMaxEntryBytes() + LogWriter.TRAILER_BYTES;
     committedBytes += commitBytes;

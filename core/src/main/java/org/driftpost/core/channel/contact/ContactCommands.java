@@ -550,18 +550,25 @@ public record ContactCommands(
 
   /** Deletes each removed contact that labels no message, blocks no device and is no group. */
   public void forgetUnused(LongPredicate hasMessages) {
-    for (ContactRecord contact : contacts.listRemoved()) {
-      if (hasMessages.test(contact.id)) {
-        continue;
-      }
-      // Without the row, its ID would find another worker who has a spelling of it.
-      boolean reservesId =
-          contact.staffEntry != null && contacts.listRows(contact.staffEntry.id()).size() > 1;
-      if (contact.blockSerial == 0 && !reservesId && !groupCommands.isGroup(contact)) {
-        contacts.delete(contact);
-      } else if (changes.getRevision(contact.id) != 0) {
-        changes.markConversationRemoved(contact.id);
-      }
+    contacts.listRemoved().forEach(contact -> forgetIfUnused(contact, hasMessages));
+  }
+
+  /** As {@link #forgetUnused}, for the daily task. It may commit in between. */
+  public void forgetUnusedInParts(LongPredicate hasMessages) {
+    store.removeInParts(contacts.listRemoved(), contact -> forgetIfUnused(contact, hasMessages));
+  }
+
+  private void forgetIfUnused(ContactRecord contact, LongPredicate hasMessages) {
+    if (hasMessages.test(contact.id)) {
+      return;
+    }
+    // Without the row, its ID would find another worker who has a spelling of it.
+    boolean reservesId =
+        contact.staffEntry != null && contacts.listRows(contact.staffEntry.id()).size() > 1;
+    if (contact.blockSerial == 0 && !reservesId && !groupCommands.isGroup(contact)) {
+      contacts.delete(contact);
+    } else if (changes.getRevision(contact.id) != 0) {
+      changes.markConversationRemoved(contact.id);
     }
   }
 }

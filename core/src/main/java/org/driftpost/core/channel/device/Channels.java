@@ -141,6 +141,14 @@ public final class Channels {
     index(channel);
   }
 
+  /** Returns the size of the records of those {@code channels} that have not been removed. */
+  public long sumRecordBytes(Collection<Channel> channels) {
+    return channels.stream()
+        .filter(channel -> channel.recordId >= 0)
+        .mapToLong(channel -> store.getRecordBytes(channel.recordId))
+        .sum();
+  }
+
   /** As {@link #save}, unless the channel has been removed. */
   public void saveIfStored(Channel channel) {
     if (channel.recordId >= 0) {
@@ -183,6 +191,11 @@ public final class Channels {
     listening.remove(channel);
     active.remove(channel);
     markRekeyed(channel);
+  }
+
+  /** As {@link #remove} for many channels. It may commit in between. */
+  void removeInParts(List<Device> devices) {
+    store.removeInParts(devices, this::remove);
   }
 
   /** Records that a channel's chains changed, which outdates cached addresses and envelopes. */

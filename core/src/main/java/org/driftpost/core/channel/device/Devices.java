@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.device;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -118,17 +119,19 @@ public record Devices(
     }
   }
 
-  /** Stages the removal of each device without keys or invitations that nothing else names. */
+  /** Removes each device without keys or invitations that nothing else names. It may commit. */
   public void removeUnused(LongPredicate isNamed) {
+    List<Device> unused = new ArrayList<>();
     for (Device device : list()) {
       if (device.getSession().receiveChains.isEmpty()
           && device.invitations.isEmpty()
           && device.getCardChange() == null
           && !isNamed.test(device.getId())) {
-        channels.remove(device);
+        unused.add(device);
         identity.requestErasure();
       }
     }
+    channels.removeInParts(unused);
   }
 
   /** As for a device, which need not be known. */

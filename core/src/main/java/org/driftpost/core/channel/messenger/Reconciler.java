@@ -180,6 +180,9 @@ public final class Reconciler implements Readiness {
       applyChanges();
       erasure.startErasure(oldestEpoch);
       applyChanges();
+    } else if (erasure.isPostponed()) {
+      erasure.runStep();
+      applyChanges();
     }
     unsentResets.runDueTasks();
     sealShared();

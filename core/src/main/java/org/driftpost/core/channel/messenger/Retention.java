@@ -12,7 +12,7 @@ public record Retention(
     implements Reconcilable {
   @Override
   public void runDailyTasks() {
-    contacts.getCommands().forgetUnused(mailbox::hasMessages);
+    contacts.getCommands().forgetUnusedInParts(mailbox::hasMessages);
     devices.removeUnused(contacts::isNamed);
     maintenance.removeOldUndecodable(mailbox.getCommands().getRetentionDays());
   }

@@ -11,8 +11,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drops the old keys of every channel, and then erases them from the disk. Under a work limit it
  * takes several steps. The epoch is stored last, so a crash between two steps repeats all of them.
+ * A disk that is too full to save the remaining channels postpones it.
  */
 public final class DailyErasure {
+  private enum State {
+    FINISHED,
+    RUNNING,
+    POSTPONED
+  }
+
   private static final int CHANNELS_PER_STEP = 1024;
 
   /** A large store's segment has up to this size, so a step rewrites one or two. */
@@ -24,7 +31,7 @@ public final class DailyErasure {
   private final Identity identity;
   private final WorkBudget budget;
   private ArrayDeque<Channel> remainingChannels = new ArrayDeque<>(0);
-  private boolean isRunning;
+  private State state = State.FINISHED;
   private int oldestEpoch;
 
   /** Null until all channels are saved. */
@@ -46,20 +53,29 @@ public final class DailyErasure {
     maintenance.removeOldRecords();
     oldestEpoch = epoch;
     diskErasure = null;
-    isRunning = epoch != identity.getErasedEpoch();
-    if (isRunning) {
+    state = State.FINISHED;
+    if (epoch != identity.getErasedEpoch()) {
       remainingChannels = new ArrayDeque<>(channels.getListening());
       runStep();
     }
   }
 
   public boolean isRunning() {
-    return isRunning;
+    return state == State.RUNNING;
   }
 
-  /** Call it only while {@link #isRunning}, and while the epoch of the start is the oldest one. */
+  /** Returns whether the last step lacked disk space. No event reports free space. */
+  public boolean isPostponed() {
+    return state == State.POSTPONED;
+  }
+
+  /**
+   * Call it only while {@link #isRunning} or {@link #isPostponed}, and while the epoch of the start
+   * is the oldest one.
+   */
   public void runStep() {
-    dropOldKeys(budget.isLimited() ? CHANNELS_PER_STEP : Integer.MAX_VALUE);
+    boolean hasSpace = dropOldKeys(budget.isLimited() ? CHANNELS_PER_STEP : Integer.MAX_VALUE);
+    state = hasSpace ? State.RUNNING : State.POSTPONED;
     if (!remainingChannels.isEmpty()) {
       return;
     }
@@ -72,7 +88,7 @@ public final class DailyErasure {
       // That flag resumes the erasure once the disk has space.
       identity.setDeletionPending(true);
     }
-    isRunning = false;
+    state = State.FINISHED;
     identity.finishErasure(oldestEpoch);
     if (diskErasure != null && coveredRequestCount != identity.getErasureRequestCount()) {
       // That erasure may not have covered the body, which so waits for the next day.
@@ -80,19 +96,29 @@ public final class DailyErasure {
     }
   }
 
-  private void dropOldKeys(int maxChannelCount) {
+  /** Returns false if it has stopped for lack of disk space. */
+  private boolean dropOldKeys(int maxChannelCount) {
+    boolean doAllRemainingFit = false;
     for (int count = 0; count < maxChannelCount && !remainingChannels.isEmpty(); count++) {
-      Channel channel = remainingChannels.remove();
-      // Saving a channel that was removed since the start would store it again.
-      if (channels.getListening().contains(channel)) {
-        store.commitIfStagingIsFull();
-        if (channels.callIsolated(
-            channel, false, () -> maintenance.advanceChannel(channel, oldestEpoch))) {
-          // A crash before the erasure ends must not cancel it.
-          identity.requestErasure();
+      store.commitIfStagingIsFull();
+      if (!doAllRemainingFit && !store.records.hasDiskSpace()) {
+        // The space of the deleted reserve file is enough for a node with few channels.
+        doAllRemainingFit =
+            store.records.hasDiskSpaceForRewrite(channels.sumRecordBytes(remainingChannels));
+        if (!doAllRemainingFit) {
+          return false;
         }
       }
+      Channel channel = remainingChannels.remove();
+      // Saving a channel that was removed since the start would store it again.
+      if (channels.getListening().contains(channel)
+          && channels.callIsolated(
+              channel, false, () -> maintenance.advanceChannel(channel, oldestEpoch))) {
+        // A crash before the erasure ends must not cancel it.
+        identity.requestErasure();
+      }
     }
+    return true;
   }
 
   private Erasure.Result erasePart() {

@@ -152,9 +152,9 @@ public final class ChannelStore {
     return records.canStage(3 * CHANNEL_GROWTH_BYTES);
   }
 
-  /** Splits a change of many records into commits that fit beside a full store. */
+  /** Splits a change of many records into commits that fit beside a full store, and on the disk. */
   public void commitIfStagingIsFull() {
-    if (!records.canStage(2 * CHANNEL_GROWTH_BYTES)) {
+    if (!records.canStage(2 * CHANNEL_GROWTH_BYTES) || !records.canDeferCommit()) {
       records.commit();
     }
   }
