@@ -6,7 +6,7 @@
 
 **Cause.** A position could use only the first file, and nothing repeated a refused one once the alarm had made space.
 
-**Fix.** `PositionUpdater` lets a position use `alarm-reserve` while an alarm is pending. It keeps the latest refused position in memory, and applies it when an alarm becomes pending.
+**Fix.** `PositionUpdater` lets a position use `alarm-reserve` while an alarm is queued ([XL2](XL2.md)). It keeps the latest refused position in memory, and applies it when an alarm is queued.
 
 | Rejected | Why |
 |---|---|

@@ -109,7 +109,7 @@ class FullDiskAlarmTest {
     } else {
       assertThatThrownBy(() -> author.node.setStationaryPosition(TestNetwork.getPosition(1)))
           .hasMessageContaining("no free space");
-      assertThatThrownBy(author.node::runDueTasks).isInstanceOf(StorageException.class);
+      author.node.runDueTasks();
       assertThat(author.storage.getAlarmSpace().isAvailable(Access.ALL)).isTrue();
       sendAlarm(author, "recipient");
       assertThat(author.node.hasRemainingWork()).isTrue();
@@ -120,6 +120,22 @@ class FullDiskAlarmTest {
     assertThat(recipient.node.getMessenger().getInboxStatus().openAlarmCount()).isOne();
     assertThat(author.node.getStatus().currentZone()).isOne();
     assertThat(author.node.getStatus().stationary()).isTrue();
+  }
+
+  @Test
+  void alarmThatHasLeftLetsNoPositionUseTheOutgoingReserve() throws IOException {
+    TestNetwork zones = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestDevice author = zones.addPhone(0);
+    zones.connect(author, "author", zones.addPhone(0), "recipient");
+    sendAlarm(author, "recipient");
+    zones.meet(author, zones.addPhone(0));
+    fillDisk(author);
+    author.storage.setAlarmReserveBytes(RESERVE_BYTES, Access.ALL);
+
+    assertThatThrownBy(() -> author.node.setStationaryPosition(TestNetwork.getPosition(1)))
+        .hasMessageContaining("no free space");
+
+    assertThat(author.storage.getAlarmSpace().isAvailable(Access.ALL)).isTrue();
   }
 
   private static void sendAlarm(TestDevice author, String name) {

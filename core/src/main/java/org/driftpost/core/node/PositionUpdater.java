@@ -74,8 +74,9 @@ public final class PositionUpdater {
         });
   }
 
+  /** An alarm that has left must not spend the reserve that the next one needs. */
   private static boolean hasPendingAlarm(LoadedNode node) {
     return node.endpoint.getMessenger().listSentAlarms().stream()
-        .anyMatch(alarm -> alarm.state() == State.QUEUED || alarm.state() == State.SENT);
+        .anyMatch(alarm -> alarm.state() == State.QUEUED);
   }
 }

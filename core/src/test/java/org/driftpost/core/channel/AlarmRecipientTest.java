@@ -625,6 +625,32 @@ class AlarmRecipientTest extends OfficeFixture {
     }
   }
 
+  @Test
+  void equalAlarmsOfTwoAuthorsAreForwardedUnderDifferentIds() {
+    putRows(north, createRow("Bina", "Red", "sita"));
+    settle();
+    for (TestEndpoint author : List.of(asha, bina)) {
+      author.getMessenger().setAlarmRecipients(List.of(author.getContact("Sita").id()));
+      author
+          .getMessenger()
+          .sendAlarm(
+              "Sita",
+              "help".getBytes(UTF_8),
+              Messenger.DEFAULT_TTL_SECONDS,
+              null,
+              Alarm.WITHOUT_POSITION);
+    }
+
+    putRows(north, createRow("Asha", "Red", "chet"), createRow("Bina", "Red", "chet"));
+    settle(sita);
+    settle(sita);
+
+    assertThat(chet.getMessenger().receive(10))
+        .extracting(ReceivedMessage::id)
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
   private void chooseFormerAndPresentSupervisor() {
     putRows(north, createRow("Asha", "Red", "chet"));
     settle();

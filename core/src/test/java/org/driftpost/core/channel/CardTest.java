@@ -284,6 +284,20 @@ class CardTest extends OfficeFixture {
     assertThat(describeContacts(bina)).containsExactlyInAnyOrder("All", "Blue", "North");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Bina", "earlier"})
+  void phoneThatIsReplacedBeforeItsCardConnectsReadsNothing(String replacedName) {
+    TestEndpoint bina = connectEarlierContact();
+    north.fetch(scanCard(bina, north, "bina").takeEnvelopes());
+
+    north.getMessenger().replaceContact(replacedName);
+    north.send("earlier", "private");
+    north.send("Bina", "private");
+    exchangeAll(3 * SETTLE_HOURS);
+
+    assertThat(bina.receiveTexts()).isEmpty();
+  }
+
   /** Returns a phone that North has as the contact "earlier" from before the sheet. */
   private TestEndpoint connectEarlierContact() {
     TestEndpoint phone = createPhone();

@@ -274,6 +274,21 @@ record ContactBinder(
         && device.getSession().getState() != Session.State.ESTABLISHED;
   }
 
+  /** Call it before {@code contact} loses its device, which would otherwise stay the other's. */
+  void voidUnconfirmedUses(ContactRecord contact) {
+    if (contact.deviceId == 0) {
+      return;
+    }
+    for (ContactRecord other : contacts.listByDevice(contact.deviceId)) {
+      if (other.isAccepted()
+          && (awaitsConfirmation(contact, other) || awaitsConfirmation(other, contact))) {
+        invitations.requireHandshake();
+        voidDevice(other);
+        invite(other);
+      }
+    }
+  }
+
   /** Merges a row and the earlier contact of its device once the card has connected, and saves. */
   void mergeConfirmedRow(ContactRecord worker) {
     if (worker.findPresentEntry() == null) {

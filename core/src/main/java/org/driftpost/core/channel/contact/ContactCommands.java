@@ -259,6 +259,7 @@ public record ContactCommands(
   /** As {@link #remove}, but leaves the own groups to the reconciler. */
   void markRemoved(ContactRecord contact) {
     store.reserveSpaceForDeletion();
+    binder.voidUnconfirmedUses(contact);
     if (contact.staffEntry != null) {
       // The facts of a departure retire the phone.
       binder.voidDevice(contact);
@@ -328,6 +329,7 @@ public record ContactCommands(
     // The owner knows better than whoever has named another device so far.
     contact.dismiss(rules.listSuccessors(contact));
     long deviceId = contact.deviceId;
+    binder.voidUnconfirmedUses(contact);
     binder.revokeCard(contact);
     binder.voidDevice(contact);
     contact.status = Status.ACCEPTED;

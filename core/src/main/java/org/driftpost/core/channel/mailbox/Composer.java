@@ -97,7 +97,7 @@ record Composer(
     return Fields.hash64(
         Fields.encode(
             output -> {
-              output.put(FORWARDED_ID_PREFIX).putLong(recipientId);
+              output.put(FORWARDED_ID_PREFIX).put(identity.getPublicKey()).putLong(recipientId);
               output.putInt((int) alarm.getHeader().writtenSeconds());
               AlarmFields.putAlarm(output, Objects.requireNonNull(alarm.getAlarm()));
               output.put(text);
