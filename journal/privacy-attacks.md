@@ -371,3 +371,55 @@ All these intervals overlap, so **the hint's gain is not shown**, and whether th
 
 With shuffled labels each attack is within 0.01 of chance. Against the earlier runs, `sender_recipient` rose with `one_phone` (0.030 to 0.043 outside its zones) and with `stations` (0.075 to 0.116),
 and the tracking of private travel from 0.387 and 0.562 to 0.462 and 0.708. The attacks have more features, authors raise overdue local messages, and the `stations` run now has couriers; these causes were not separated.
+
+## Before release 0.6.0
+
+The nodes are those of 594a662e, and the attacks are unchanged. Each row is one run of three days of `highlands`, fitted on seed 1 and scored on seed 11, with the English relief messages as texts.
+The [commands](../docs/threat-model.md#repeating-the-measurements) are the documented ones:
+
+    ./driftpost replay scored --seed 11 --out results --adversary-fit fit --hardware android --texts messages.txt \
+        --adversary-keys KEYS --adversary-relays active|passive
+
+`every_zone` adds `--private-travel 0.3`, and the controls on `baseline` add `--design baseline`. At scale 0.1, `relay` took 78 core-minutes and `one_phone` 105. The other runs have scale 0.05, for lack of time.
+That map has one district, so **its rows do not compare with the earlier figures**, which are all of scale 0.1. Bold figures miss their floor.
+
+| Keys | Scale | Metric | Success (95% interval) | Without records | Floor | 0.5.0 |
+|---|---|---|---|---|---|---|
+| `relay`, active | 0.1 | `active_tracking` | 0.139 (0.108-0.170) | 0.127 | 0.177 | 0.157 |
+| | | `targeted_tracking` | 0.113 (0.073-0.162) | 0.143 | 0.193 | 0.124 |
+| | | `marker_tracing` | 0.427 (0.369-0.487) | 0.427 | 0.477 | 0.427 |
+| | | `sender_recipient` | 0.023 (0.018-0.029) | 0.018 | 0.035 | 0.023 |
+| | | `same_zone` | 0.021 (0.016-0.027) | 0.024 | 0.048 | 0.030 |
+| `relay`, passive | 0.05 | `relay_tracking` | 0.231 (0.165-0.304) | 0.205 | 0.255 | 0.129 |
+| | | `sender_recipient`; `same_zone` | 0.017; 0.013 | 0.020; 0.021 | 0.041; 0.042 | |
+| `one_phone`, outside its zones | 0.1 | `active_tracking` | 0.145 (0.109-0.182) | 0.123 | 0.273 | 0.146 |
+| | | `targeted_tracking` | 0.089 (0.029-0.159) | 0.110 | 0.260 | 0.110 |
+| | | `marker_tracing` | 0.438 (0.375-0.506) | 0.409 | 0.559 | 0.447 |
+| | | `sender_recipient` | 0.046 (0.037-0.054) | 0.023 | 0.068 | 0.043 |
+| | | `same_zone` | 0.022 (0.016-0.030) | 0.025 | 0.075 | 0.026 |
+| `one_phone`, all zones | 0.1 | `active_tracking`; `sender_recipient` | 0.385; 0.049 | 0.127; 0.018 | | 0.382; 0.055 |
+| `every_zone`, private travel | 0.1 | `active_tracking` | **0.459** (0.346-0.566) | 0.108 | 0.258 | **0.462** |
+| | | `targeted_tracking` | **0.689** (0.496-0.830) | 0.089 | 0.239 | **0.708** |
+| | | `marker_tracing` | 0.406 (0.323-0.490) | 0.394 | 0.544 | |
+| `every_zone`, all phones | 0.1 | `active_tracking`; `sender_recipient` | 0.836; 0.218 | 0.127; 0.018 | | 0.822; 0.234 |
+| `every_zone`, private travel | 0.05 | `active_tracking` (16 phones) | **0.667** (0.513-0.802) | 0.269 | 0.419 | **0.462** |
+| | | `targeted_tracking` (9 phones) | **0.955** (0.887-1.000) | 0.258 | 0.408 | **0.708** |
+| | | `marker_tracing` | 0.404 (0.308-0.503) | 0.404 | 0.554 | |
+| `every_zone`, all phones | 0.05 | `active_tracking`; `sender_recipient` | 0.928; 0.212 | 0.205; 0.020 | | 0.822; 0.234 |
+
+The interval of `relay_tracking`'s excess, -0.003 to 0.059, includes its floor of 0.05.
+
+| Control, at scale 0.05 | Required | Measured |
+|---|---|---|
+| `active_tracking` on `baseline` | 0.9 | 1.00 |
+| `relay_tracking` on `baseline` | 0.5 | 0.80 |
+| `targeted_tracking` with `every_zone` | 0.5 | 0.92 |
+| `sender_recipient` with `every_zone` | 10 times chance | 48 times |
+| `marker_tracing` with `every_zone` | half the map's errors | 0.772 against 0.405, so 38% remain. At scale 0.1 it was last missed, so **its floors there still count as missed** |
+
+With shuffled labels each attack is within 0.01 of chance. No run broke a promise.
+
+**Two leaks that the attacks do not use** were found by reading the changes, and fixed after these runs: [XP1](bugs/XP1.md) and [XP2](bugs/XP2.md). Neither needed a code.
+An upload scans all vaccines, now five times as many; that time was not measured.
+
+Not run: passive `relay` at scale 0.1, `one_phone` on one district, `stations`, and mixed releases. The attacks replay no block and state the base revision, so they read no hints and no compact offers.
