@@ -98,6 +98,23 @@ class WithdrawnDateTest extends GroupFixture {
   }
 
   @Test
+  @ExpectedToFail(value = "journal/bugs/XD1.md", withExceptions = AssertionError.class)
+  void correctionInTwoStepsRevivesNoMessage() {
+    TestEndpoint ben = addContact("ben");
+    stepDate(365);
+    alice.send("ben", "text");
+    for (int day = 0; day < 4; day++) {
+      clock.advanceSeconds(DAY_SECONDS);
+      alice.runDueTasks();
+    }
+    alice.takeEnvelopes();
+    stepDate(-364);
+    stepDate(-1);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @Test
   void downtimeAfterACorrectionRevivesNoMessage() {
     TestEndpoint ben = addContact("ben");
     stepDate(3);
